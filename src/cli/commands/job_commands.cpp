@@ -38,7 +38,8 @@ void add_machines(CLI::App& command, batch::JobClusterOptions& options) {
       ->envname("HALO_SCRATCH")
       ->type_name("DIR")
       ->group(group);
-  // Off, for the same reason as that of `halo node`. See journal/what-fails-together.md.
+  // Off, since a power cut takes what is confirmed in memory. It changes no speed. Turn it on where the
+  // machines have no disks. See journal/what-fails-together.md.
   command
       .add_flag("--allow-memory", options.allows_memory,
                 "Run even if neither that nor the job's folder is on a disk")

@@ -272,7 +272,8 @@ void add_node_command(CLI::App& app) {
   add_number(command, "--grace-period", options.grace_seconds,
              "Seconds for handing over after SIGTERM (default: 25)", 0, 86'400);
   // Off, since whoever starts a node mostly wants it used. With it, a machine that is reclaimed or lost has
-  // its replacement at once. See journal/heirs.md.
+  // its replacement at once, and the others keep their regions. Turn it on for a few extra nodes where
+  // machines often go, as spot machines do. See journal/heirs.md.
   command.add_flag("--spare", node.is_spare, "Wait idle until another node leaves or is lost");
   // Off, since a node sees a network file system for itself. Only the machine that serves one cannot, and its
   // disk would count twice. `halo job` turns it on for its own folder. See journal/what-fails-together.md.

@@ -65,6 +65,9 @@ void add_options(CLI::App& command, ScenarioOptions& options) {
       ->needs("--from")
       ->excludes("model")
       ->group(start);
+  // Off, since the branch is then not the run that its changes would have given from the start, and halo
+  // cannot tell which was meant. It saves computing the earlier steps again. Turn it on for a treatment that
+  // begins at the branch. See journal/past-treatments.md.
   command
       .add_flag("--from-here,--past-treatments", options.from_here,
                 "With --from: the changes hold from that step on, whatever they would have done before it")
