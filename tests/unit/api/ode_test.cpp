@@ -181,6 +181,16 @@ TEST(Integrate, ANotchMayBeNarrowerThanTheGapBetweenTwoDoubles) {
   GTEST_SKIP() << "without bounds, no fix can exist: it is " << state[0] << ", and should be 1 / 1.1";
 }
 
+TEST(Integrate, ANotchWithLevelSidesIsNotPassed) {
+  const auto rates = [](const auto& y) { return std::array{std::min(1.0, std::abs(1 - y[0]) / 1e-4) - 0.5}; };
+  std::array bounded{0.3}, state{0.3};
+  integrate(bounded, 2, rates, std::array{Bounds{0, 1}});
+  EXPECT_NEAR(bounded[0], 1, 1e-4);
+  integrate(state, 2, rates);
+  ASSERT_GT(state[0], 1) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: it is " << state[0] << ", and should be 0.99995";
+}
+
 TEST(Integrate, SeveralVariablesSlideAlongTheirNarrowPole) {
   for_some_settings([](auto power) {
     const double half = power(-13, -8), weight = power(-0.3, 0), back = power(-1.3, -0.5);
