@@ -231,6 +231,20 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingInAnEpochThatAdoptsTheNodes) {
   EXPECT_THAT(told->rollbacks, IsEmpty());
 }
 
+/// With no deadline the coordinator passes its role on while the run steps.
+TEST_F(Resizing, ARunOutlivesAResignedCoordinatorAndAnotherNode) {
+  begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
+  sim::Machine &draining_node = cluster->coordinator(), &lost = *cluster->followers()[0];
+  cluster->client().drain(draining_node.address(), [](const auto&) {});
+  cluster->await([&] { return !cluster->node(draining_node).is_coordinator(); });
+  ASSERT_FALSE(told->ending);
+  lost.cut_power();
+  draining_node.cut_power();
+  cluster->world.run_for(60s);
+  lost.start();
+  cluster->expect_right_ending(*told);
+}
+
 TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {
   begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
   const std::vector<sim::Machine*> followers = cluster->followers();
