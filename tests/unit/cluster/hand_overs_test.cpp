@@ -1,4 +1,5 @@
 // Nodes that leave their regions to heirs, and what a drain does if there is none. All times are simulated.
+#include "both_recoveries.hpp"
 #include "checkpoint/server/intake.hpp"
 #include "exchange/heirs.hpp"
 #include "resizing.hpp"
@@ -179,14 +180,17 @@ TEST_F(Heirs, TwoNodesThatCannotDoWithoutOneHandItOver) {
 }
 
 TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
-  begin(4, long_run(1200));
-  sim::Machine &first = add_spare(), &second = add_spare();
-  cluster->followers()[0]->cut_power();
-  await_agents(first, 30);
-  cluster->world.run_for(10s);
-  EXPECT_EQ(agents_on(second), 0);
-  cluster->expect_right_ending(*told);
-  EXPECT_THAT(told->rollbacks, SizeIs(1));
+  for (const char* jump : jumps_of_both_recoveries) {
+    SCOPED_TRACE(jump);
+    begin(4, long_run(1200, jump));
+    sim::Machine &first = add_spare(), &second = add_spare();
+    cluster->followers()[0]->cut_power();
+    await_agents(first, 30);
+    cluster->world.run_for(10s);
+    EXPECT_EQ(agents_on(second), 0);
+    cluster->expect_right_ending(*told);
+    EXPECT_THAT(told->rollbacks, SizeIs(1));
+  }
 }
 
 TEST_F(Heirs, OneWhoseCheckpointIsDroppedJoinsAsOthersDo) {

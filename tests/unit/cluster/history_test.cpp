@@ -1,4 +1,5 @@
 // A history whose log segments have lost every copy is recomputed, and is then told exactly as before.
+#include "both_recoveries.hpp"
 #include "cluster/coordinator/history/outline.hpp"
 #include "small_cluster.hpp"
 
@@ -45,22 +46,26 @@ size_t files_on_disks(SmallCluster& cluster) {
 }
 
 TEST(History, LostLogSegmentsOfAFinishedRunAreToldAgainWithTheirRecoveries) {
-  SmallCluster cluster(nodes);
-  RunDefinition definition = long_run(4000);
-  definition.add_keep_steps(0);
-  const Transcript& told = cluster.run_until_saved(definition, 100);
-  sim::Machine& victim = *cluster.followers()[0];
-  victim.crash();
-  victim.start();
-  cluster.expect_right_ending(told);
-  ASSERT_FALSE(told.rollbacks.empty());
-  const size_t files = files_on_disks(cluster);
+  for (const bool is_replaced : {true, false}) {
+    SCOPED_TRACE(is_replaced ? "a replay" : "a rollback");
+    SmallCluster cluster(nodes);
+    RunDefinition definition = long_run(4000);
+    definition.add_keep_steps(0);
+    const Transcript& told = cluster.run_until_saved(definition, 100);
+    sim::Machine& victim = *cluster.followers()[0];
+    victim.crash();
+    if (!is_replaced) cluster.await([&] { return !told.rollbacks.empty(); });
+    victim.start();
+    cluster.expect_right_ending(told);
+    ASSERT_FALSE(told.rollbacks.empty());
+    const size_t files = files_on_disks(cluster);
 
-  lose_log_segments(cluster, {0, 2});
-  const Transcript& again = cluster.watch();
-  cluster.expect_right_ending(again);
-  expect_same(told, again);
-  EXPECT_EQ(files_on_disks(cluster), files);
+    lose_log_segments(cluster, {0, 2});
+    const Transcript& again = cluster.watch();
+    cluster.expect_right_ending(again);
+    expect_same(told, again);
+    EXPECT_EQ(files_on_disks(cluster), files);
+  }
 }
 
 TEST(History, ARunThatStepsGivesWayToAClientThatWaitsAndThenGoesOn) {
@@ -167,18 +172,21 @@ RunDefinition wide_run(uint64_t saves) {
 }
 
 TEST(History, ShortLogSegmentsAreMergedAndCanStillBeRecomputed) {
-  SmallCluster cluster(nodes);
-  const Transcript& told = cluster.run_until_saved(wide_run(260), 100);
-  cluster.followers()[0]->restart();
-  cluster.expect_right_ending(told);
-  ASSERT_FALSE(told.rollbacks.empty());
-  ASSERT_LT(catalogue(cluster).run.history().log_segments_size(), 40);
-  EXPECT_LT(files_on_disks(cluster), 3 * 50);
-  for (const bool is_lost : {false, true}) {
-    if (is_lost) lose_log_segments(cluster, {1});
-    const Transcript& again = cluster.watch();
-    cluster.expect_right_ending(again);
-    expect_same(told, again);
+  for (const char* jump : jumps_of_both_recoveries) {
+    SCOPED_TRACE(jump);
+    SmallCluster cluster(nodes);
+    const Transcript& told = cluster.run_until_saved(with_jump(wide_run(260), jump), 100);
+    cluster.followers()[0]->restart();
+    cluster.expect_right_ending(told);
+    ASSERT_FALSE(told.rollbacks.empty());
+    ASSERT_LT(catalogue(cluster).run.history().log_segments_size(), 40);
+    EXPECT_LT(files_on_disks(cluster), 3 * 50);
+    for (const bool is_lost : {false, true}) {
+      if (is_lost) lose_log_segments(cluster, {1});
+      const Transcript& again = cluster.watch();
+      cluster.expect_right_ending(again);
+      expect_same(told, again);
+    }
   }
 }
 

@@ -1,4 +1,5 @@
 // How much work a fault loses, and who takes the lost region. All times are simulated.
+#include "both_recoveries.hpp"
 #include "cluster/wire.hpp"
 #include "small_cluster.hpp"
 #include "space/layout.hpp"
@@ -26,8 +27,12 @@ class RecoveryCost : public testing::Test {
   uint64_t furthest_plan = 0;
 };
 
-TEST_F(RecoveryCost, ARunThatNamesALongIntervalGetsOnThoughFaultsComeMoreOften) {
-  RunDefinition definition = gossips(1500);
+class EitherRecoveryCost : public RecoveryCost, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Jump, EitherRecoveryCost, testing::ValuesIn(jumps_of_both_recoveries),
+                         [](const auto& jump) { return jump.param; });
+
+TEST_P(EitherRecoveryCost, ARunThatNamesALongIntervalGetsOnThoughFaultsComeMoreOften) {
+  RunDefinition definition = with_jump(gossips(1500), GetParam());
   definition.set_save_every(1000);
   cluster.submit(definition);
   const Transcript& told = cluster.watch();

@@ -1,4 +1,5 @@
 // Long runs, which faults that are far apart may not set back, nor fail.
+#include "both_recoveries.hpp"
 #include "checkpoint/server/intake.hpp"
 #include "small_cluster.hpp"
 
@@ -107,22 +108,25 @@ TEST(DroppedCheckpoints, DoNotKeepANewcomerOut) {
 
 /// With recorded rows, and with saves that outgrow their memory, so that steps wait for their chunks.
 TEST(DroppedCheckpoints, ChangeNoResult) {
-  SmallCluster cluster(3, {.save_memory_bytes = 1});
-  cluster.world.conditions().compute = {100ms, 300ms};
-  RunDefinition definition = gossips(300);
-  definition.set_save_every(300);
-  definition.mutable_recording()->mutable_lineage();
-  cluster.submit(definition);
-  const Transcript& told = cluster.watch();
-  cluster.await([&] { return told.progress > 10; });
-  cluster.followers()[0]->restart();
-  std::set<uint64_t> failed;
-  fail_saves(cluster, [&](const SaveId& save) {
-    return !save.is_recording && save.step != 0 && save.step != 300 && (failed.insert(save.step), true);
-  });
-  cluster.expect_right_ending(told);
-  EXPECT_GE(failed.size(), 2);
-  EXPECT_EQ(told.rollbacks.size(), 1);
+  for (const char* jump : jumps_of_both_recoveries) {
+    SCOPED_TRACE(jump);
+    SmallCluster cluster(3, {.save_memory_bytes = 1});
+    cluster.world.conditions().compute = {100ms, 300ms};
+    RunDefinition definition = with_jump(gossips(300), jump);
+    definition.set_save_every(300);
+    definition.mutable_recording()->mutable_lineage();
+    cluster.submit(definition);
+    const Transcript& told = cluster.watch();
+    cluster.await([&] { return told.progress > 10; });
+    cluster.followers()[0]->restart();
+    std::set<uint64_t> failed;
+    fail_saves(cluster, [&](const SaveId& save) {
+      return !save.is_recording && save.step != 0 && save.step != 300 && (failed.insert(save.step), true);
+    });
+    cluster.expect_right_ending(told);
+    EXPECT_GE(failed.size(), 2);
+    EXPECT_EQ(told.rollbacks.size(), 1);
+  }
 }
 
 TEST(Checkpoints, ThatAreInTheWayOfAnAnnouncedStepOnDisksThatShowRoomAreGivenUp) {
