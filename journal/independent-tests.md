@@ -179,3 +179,26 @@ Each was read by someone who had not changed it.
 
 The same review used `halo reclaim` against a mock to replace seven machines, with no rollback; lost, cut off or paused a rack five times; and filled the disks under checkpoints. All digests were the reference's.
 In the model cache it found [three stale hits](bugs/stale-hits-of-the-shared-assembly.md).
+
+### Heirs, adoptions and replays
+
+An independent review read every change to an existing test, auditor or promise, and ran the earlier form of three tests.
+
+| Test | Why | The review |
+| --- | --- | --- |
+| Tests that restart or replace a lost node, and were not edited | That is now a replay, of which clients hear as they do of a rollback | Weaker with no line changed. Of 50 such tests, five had come to see no rollback at all: two of `History`, and one each of `Heirs`, `RecoveryCost` and `DroppedCheckpoints`. They now play both. Some cases of `FaultInAHandOver` are replays too, and its others still roll back |
+| `OneLostNode` | A save that may be complete costs a rollback | Weaker at first: that way out checked only the result. It now requires one rollback and every save, and the earliest loss may not take it |
+| `FaultInAHandOver` | The leaver may die after its digest has arrived | As strict. No rollback is allowed only if the heir has sent a frame, and a new case loses the digest and requires one |
+| `ARunThatIsBeingHandedOn...` | With no deadline the coordinator now passes its role on, and the run finishes on the two nodes left | As strict for a run that halts, but the old sequence was no longer played. `ARunOutlivesAResignedCoordinator...` plays it |
+| `...AFaultThatNoLostNodeExplains` | A damaged frame no longer costs a rollback | As strict. A sealed but senseless frame still costs one, and a new test has the damaged one |
+| `ADrainThatBeginsDuringARecovery...`, and `ARunThatNamesALongInterval...` | One waits for a heartbeat. The other guards its setup at each fault | As strict. The wait only gives a wrong drain more time. Both earlier forms passed when tried, before replays |
+| `SlowSteps`, `stage_graph_test`, `between_steps_test`, and the tests of `integrate` | One step is planned after a fault, only renewed blocks show late, and three bugs are mended | As strict, or stricter. A renewed block may refill its slots, so that test now takes the step after |
+| The auditor of frames | Frames are sent again, and stand-ins send some | As strict. A frame that is sent again must have the same bytes, and none may leave a replay |
+| The auditor of disks | An epoch that adopts a save may write a second manifest | Slightly weaker: such a twin may stay on disk. It must list the same shards, and one of the two must have all its copies |
+| `...take_that_node_past_its_limit` | Its agents now fit, so it has twice as many | Weaker at first: one case read a log in place of the client's event. It now requires the ended epoch and the reference's digest |
+| `test_heirs.py`, after SIGTERM | halo waits 6 s for a replacement, so a late start would race | Narrower on real processes, where the spare is there first. `Heirs` and the simulator have the late one |
+| `Adoptions.DoNotPutTheNextSaveOff` | A node that damages two frames with no save between is left out | One adoption for eight, but it times the next save, which is what is promised |
+| Translated models with a kill, and `cortex` under CPython | The run could end before the kill. CPython is slow | The first is as strict. The second is smaller, with 110 steps for 200 |
+| A random statement that names a record and then replaces it | That is refused now | As strict: the refusal is tested, and the forms that remain legal are dealt |
+| The planted bugs | Three were renewed, and one is new | All apply. Eleven were built, those four among them, and each was caught. The older epoch and the stand-in's bug were caught by unit tests, and by none of the few schedules tried |
+| The documents | | No promise is weaker. A notch that `integrate` passes had been put under "no fix can exist", though more samples would find it. It is an open bug now, with a test. A paused reader's step may still go when disks run short, which is a narrower form of a mended bug, and is listed as a limit |
