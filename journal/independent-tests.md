@@ -199,6 +199,6 @@ An independent review read every change to an existing test, auditor or promise,
 | `test_heirs.py`, after SIGTERM | halo waits 6 s for a replacement, so a late start would race | Narrower on real processes, where the spare is there first. `Heirs` and the simulator have the late one |
 | `Adoptions.DoNotPutTheNextSaveOff` | A node that damages two frames with no save between is left out | One adoption for eight, but it times the next save, which is what is promised |
 | Translated models with a kill, and `cortex` under CPython | The run could end before the kill. CPython is slow | The first is as strict. The second is smaller, with 110 steps for 200 |
-| A random statement that names a record and then replaces it | That is refused now | As strict: the refusal is tested, and the forms that remain legal are dealt |
+| A random statement that names a record and then replaces it | That is refused now | Weaker at first: only the refusal for a list was tested. That for a record is too now, and the legal forms are dealt |
 | The planted bugs | Three were renewed, and one is new | All apply. Eleven were built, those four among them, and each was caught. The older epoch and the stand-in's bug were caught by unit tests, and by none of the few schedules tried |
 | The documents | | No promise is weaker. A notch that `integrate` passes had been put under "no fix can exist", though more samples would find it. It is an open bug now, with a test. A paused reader's step may still go when disks run short, which is a narrower form of a mended bug, and is listed as a limit |

@@ -16,6 +16,8 @@ LOG, WEIGHTS, SINGLES, NAMES = [], np.ones(3), np.ones(3, 'f4'), {{1: 2}}
 class Fate(enum.IntEnum):
     alive = 0
     def __bool__(self): return True
+class Part(Record):
+    mark: u8 = 1
 class Cell(Agent):
     is_big = functools.cached_property(lambda self: False)
     size: Visible[float] = 1
@@ -23,6 +25,7 @@ class Cell(Agent):
     weight: f32
     wide: int = 3
     genes: list[f32] = [0] * 3
+    part: Part
     mother: Link["Cell"]
     {kind}
     def step(self):
@@ -109,6 +112,7 @@ IN_RULES = {
     "old = self.genes; self.genes = [1, 2, 3]; self.weight = old[0]": "first take a copy",
     "c = Cell(); old = c.genes; c.genes = self.genes; old[0] = 1": "first take a copy",
     "for g in self.genes: self.genes = [g, 1, 2]": "first take a copy",
+    "old = self.part; self.part = Part(2); self.age = old.mark": "first take a copy",
     "g = self.genes\n        for _ in range(self.age): self.genes = [g[0] + 1, 2, 3]": "first take a copy",
     "g = self.genes\n        if self.age: g = self.genes; self.genes = [1, 2, 3]\n        x = g[0]": "a copy",
     "self.die": "add ()",
