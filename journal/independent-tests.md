@@ -123,7 +123,7 @@ Not checked: nearly full and hung disks, racks, a coordinator's slow link, frame
 | --- | --- | --- |
 | A spare that became the coordinator took a healthy node for lost, since it counted the members. That cost a replay or a rollback, after a notice and after a kill | Broken promise, new | [Mended](adoption.md) |
 | An heir that was the coordinator took over while it stored a manifest. A healthy node "could not be reached", and the run rolled back. Seen twice | Broken promise, new | Mended, and not seen since |
-| A run with `--nodes` that is resumed before its first save waits for a lost node, beside idle spares | Stall, new | [Listed](../docs/known-issues.md#stalls-and-failures) |
+| A run with `--nodes` that is resumed before its first save waits for a lost node, beside idle spares | Stall, new | Mended: spares count once an epoch has had that many nodes |
 | A save, and with it the run, stood still for 10 s while an heir restored from it | Seen once, on the first build | Not explained |
 | A watcher often hears nothing for 5 s after a coordinator passes its role on | Delay, against no promise | As it was |
 

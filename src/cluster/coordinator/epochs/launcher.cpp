@@ -413,7 +413,9 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   }
   const size_t wanted = run.definition().wait_for_nodes();
   if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
-    const auto is_spare = [](const auto& entry) { return entry.second.is_spare(); };
+    // A spare steps in only for a node that the last epoch had (WorkerSetChooser::with_spares).
+    const bool spares_count = registry_.metadata().epoch_nodes() >= wanted;
+    const auto is_spare = [&](const auto& entry) { return entry.second.is_spare() && !spares_count; };
     if (membership_.members().size() >= wanted + std::ranges::count_if(membership_.members(), is_spare))
       return true;
     verdict.waiting = fmt::format("waiting for {} nodes", wanted);
