@@ -108,7 +108,7 @@ class NodesWithLoss : public Nodes {
     const auto counts = [=, this](uint64_t step) {
       return is_lost ? step <= loss_.saved : id < first_heir_id || step > loss_.saved;
     };
-    hooks.stepped = [=, this, stepped = hooks.stepped](StepReport report) {
+    hooks.stepped = [=, stepped = hooks.stepped](StepReport report) {
       if (!counts(report.step)) return;
       stepped(std::move(report));
     };
