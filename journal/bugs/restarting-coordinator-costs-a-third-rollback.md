@@ -15,3 +15,5 @@ Plans now reach a minute ahead at most, or two steps. Once a run has had a fault
 **A third time.** The heir's messages shifted the schedule again. The node then failed half a second before the first checkpoint of each epoch, which came after three steps, or 98 s. An epoch that follows a fault now plans one step until that has been timed, so the checkpoint is of its second.
 
 **Seed 31000927** looked alike, and is not. Its processors are slowed, and the first step of each epoch takes 52 s among 42 nodes that are all each other's peers, where later ones take 4. The two failures that it takes to set a node aside then pass the limit. Why that step is so dear has not been traced.
+
+**A fourth time,** after adoption had shifted it again. The node was set aside for 20 s, which is half a step, came back at the next checkpoint, and cost three more steps. A term now lasts at least six steps.

@@ -18,3 +18,6 @@ We first allowed twice the gap that is measured with no faults. A review called 
 The fixed limit does not cover the last seed as the release played it: it passes now only because its schedule has shifted. And a run that waits for such a save still gives no reason.
 
 **Cost.** More load reports during a join or a drain whose saves take most of the time.
+
+**Seed 100120920083 later failed again,** and showed a real fault. Three sound nodes idled for 1,260 s, since a join waits for a checkpoint, and each checkpoint's rows took minutes on the five that stepped.
+That checkpoint only guards the work from before the newcomer came. So a newcomer now waits for it as long as that work took, and 30 s at least, unless it has been set aside before. The run then ends after 1,125 s.

@@ -254,8 +254,9 @@ bool Epoch::set_last_step(uint64_t step) {
   return true;
 }
 
-void Epoch::expect_newcomers(bool any) {
+void Epoch::expect_newcomers(bool any, bool await_save) {
   any ? roster_.expect_newcomers(planner_.planned_step() + 1) : roster_.expect_no_newcomers();
+  if (any && !await_save) roster_.let_newcomers_skip_save();
   balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.tried_step()));
 }
 

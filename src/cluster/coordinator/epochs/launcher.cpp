@@ -74,8 +74,9 @@ Launcher::Launcher(const Services& services, const Registry& registry, Membershi
       models_(services, membership, replica_index, changed),
       relay_(services, membership, replica_index, links, changed) {}
 
-void Launcher::note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report) {
-  fault_ = {std::move(nodes), reporter, report};
+void Launcher::note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report,
+                          Duration step_time) {
+  fault_ = {std::move(nodes), reporter, report, step_time};
   if (report.kind() != wire::FaultReport::NO_MEMORY) return;
   shortage_ = report.text();
   shortages_.note({});
@@ -331,7 +332,7 @@ Blame::Evidence Launcher::evidence_of(const Fault& fault) const {
 void Launcher::judge(const Fault& fault) {
   judged_at_ = services_.loop.now();
   const Blame::Evidence evidence = evidence_of(fault);
-  const Blame::Finding finding = blame_.judge(evidence, services_.loop.now());
+  const Blame::Finding finding = blame_.judge(evidence, services_.loop.now(), fault.step_time);
   cause_ = evidence.lost.empty() || evidence.kind == wire::FaultReport::CRASH
                ? fault.report.text()
                : subject_for(evidence.lost, "was", "were") + " lost";

@@ -40,7 +40,8 @@ class Launcher {
            ReplicaIndex& replica_index, LinkGraph& links, const std::function<void()>& changed);
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
-  void note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report);
+  void note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report,
+                  Duration step_time = {});
   /// The fault was that a save of about this many bytes, all copies together, could not be stored.
   void note_failed_save(uint64_t bytes);
   /// Some node has had too little memory for its region, in an epoch whose nodes may have changed.
@@ -109,6 +110,7 @@ class Launcher {
     Sessions nodes;
     std::string reporter;
     wire::FaultReport report;
+    Duration step_time;
   };
 
   double room_bytes(const RunMetadata& run) const;

@@ -56,6 +56,11 @@ class RunAheadWindow {
                              : (heard_.back() - heard_.front()) / static_cast<int64_t>(heard_.size() - 1);
   }
 
+  /// The same, but the step that is under way counts as if it had ended `now`.
+  Duration least_time_of_step(Duration now) const {
+    return heard_.empty() ? Duration() : (now - heard_.front()) / std::ssize(heard_);
+  }
+
   /// How far the plans should go. They are extended by a good stride or not at all, which spares messages.
   uint64_t through_step(uint64_t reached_step, uint64_t planned_step) const {
     const uint64_t run_ahead_window = steps();

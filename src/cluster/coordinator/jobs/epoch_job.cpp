@@ -34,7 +34,8 @@ void EpochJob::note_fault(const Epoch& epoch, const std::string& reporter, const
         segment ? replica_index_.bytes_of(*segment) * epoch.saves().redundancy().copies : 0;
     launcher_.note_failed_save(epoch.saves().bytes() + rows_bytes);
   }
-  launcher_.note_fault(control_.nodes(), reporter, report);
+  launcher_.note_fault(control_.nodes(), reporter, report,
+                       epoch.planner().window().least_time_of_step(services_.loop.now()));
 }
 
 std::vector<const Member*> EpochJob::nodes_in_setup() {

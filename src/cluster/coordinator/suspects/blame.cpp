@@ -23,12 +23,16 @@ Blame::Names third_of(const std::map<std::string, std::string>& machine_by_node,
 
 }  // namespace
 
-Blame::Finding Blame::judge(const Evidence& fault, Duration now) {
+Blame::Finding Blame::judge(const Evidence& fault, Duration now, Duration step_time) {
+  // A relapse costs up to three steps. With a term shorter than those, a node that fails whenever it works
+  // would be back at once, and would take most of a slow run's time.
+  const Duration least_term = 6 * step_time;
   Finding finding;
   ++streak_.faults;
   streak_.members = fault.machines.size();
   const auto accuse = [&](const std::string& node) {
-    if (const auto term = suspects_.accuse({Suspect::node, node}, now)) finding.sentences[node] = *term;
+    if (const auto term = suspects_.accuse({Suspect::node, node}, now, least_term))
+      finding.sentences[node] = *term;
   };
   if (!fault.lost.empty()) {
     std::ranges::for_each(fault.lost, accuse);

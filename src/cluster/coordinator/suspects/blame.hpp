@@ -45,7 +45,7 @@ class Blame {
   Blame(SuspectTable& suspects, std::string coordinator)
       : suspects_(suspects), coordinator_(std::move(coordinator)) {}
 
-  Finding judge(const Evidence& fault, Duration now);
+  Finding judge(const Evidence& fault, Duration now, Duration step_time = {});
   /// `is_shown` is whether the test has found the link between the reporter and the accused broken.
   Finding judge_link(const Evidence& fault, bool is_shown, Duration now);
   /// The test has also found the link between the coordinator and this member broken.

@@ -19,15 +19,15 @@ uint32_t SuspectTable::count_failure(const Suspect& suspect, Duration now) {
   return ++row.failures;
 }
 
-Duration SuspectTable::sentence(const Suspect& suspect, Duration now) {
+Duration SuspectTable::sentence(const Suspect& suspect, Duration now, Duration least_term) {
   Row& row = rows_[suspect];
-  if (row.is_served) row.term = std::max(first_term_of(suspect.kind), 2 * row.term);
+  if (row.is_served) row.term = std::max({first_term_of(suspect.kind), 2 * row.term, least_term});
   row = {std::max(row.failures, 1U), row.term, now, /*is_served=*/false};
   return row.term;
 }
 
-std::optional<Duration> SuspectTable::accuse(const Suspect& suspect, Duration now) {
-  return count_failure(suspect, now) < 2 ? std::nullopt : std::optional(sentence(suspect, now));
+std::optional<Duration> SuspectTable::accuse(const Suspect& suspect, Duration now, Duration least_term) {
+  return count_failure(suspect, now) < 2 ? std::nullopt : std::optional(sentence(suspect, now, least_term));
 }
 
 void SuspectTable::restart_term(const Suspect& suspect, Duration time) {

@@ -39,9 +39,9 @@ class SuspectTable {
   /// Counts a failure that may be chance, and returns how many are not forgiven.
   uint32_t count_failure(const Suspect& suspect, Duration now);
   /// Begins a term, and returns it. It is twice the last only if that was served.
-  Duration sentence(const Suspect& suspect, Duration now);
+  Duration sentence(const Suspect& suspect, Duration now, Duration least_term = {});
   /// Counts a failure, and sentences the suspect unless it is the first.
-  std::optional<Duration> accuse(const Suspect& suspect, Duration now);
+  std::optional<Duration> accuse(const Suspect& suspect, Duration now, Duration least_term = {});
   /// The suspect was absent or unsound until `time`, so a term that it has not served runs from then.
   void restart_term(const Suspect& suspect, Duration time);
   /// The suspect is in use. If its term has passed, that is now served; otherwise it was only needed.
@@ -63,6 +63,9 @@ class SuspectTable {
   /// Unlike `term_of`, this lasts beyond the term, until `note_use`.
   bool is_sentenced(const Suspect& suspect) const;
   bool remembers(const Suspect& suspect) const { return rows_.contains(suspect); }
+  bool has_had_term(const Suspect& suspect) const {
+    return remembers(suspect) && rows_.at(suspect).term > Duration();
+  }
   std::vector<Suspect> all(Suspect::Kind kind) const;
 
  private:
