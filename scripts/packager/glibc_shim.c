@@ -38,7 +38,7 @@ int tgkill(pid_t process, pid_t thread, int signal) {
 // Profiles' timers send signals, which needs nothing of glibc's. A timer_t holds the kernel's number.
 int timer_create(clockid_t clock, struct sigevent* event, timer_t* timer) {
   int number = 0;
-  if (event == NULL || event->sigev_notify == SIGEV_THREAD) return errno = EINVAL, -1;
+  if (event != NULL && event->sigev_notify == SIGEV_THREAD) return errno = EINVAL, -1;
   if (syscall(SYS_timer_create, clock, event, &number) != 0) return -1;
   *timer = (timer_t)(intptr_t)number;
   return 0;
