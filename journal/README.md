@@ -35,7 +35,6 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset | Current |
 | [unread-statics.md](unread-statics.md) | How a run tells the statics that halo has checked from those of other code, which must be reached in `setup` | Current |
 | [cheaper-model-builds.md](cheaper-model-builds.md) | Precompiled headers, one compilation for one text, and why the two probes stay apart | Current |
-| [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing | Current |
 | [a-branch-says-so.md](a-branch-says-so.md) | Where a branch records its origins and their changes | Current |
 | [unrecorded-options.md](unrecorded-options.md) | What 0.1.0 did not record is asked: its compiler's options, and whether it had an id twice | Current |
 | [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted | Current |

@@ -57,3 +57,5 @@ Moving the functions that only `setup` calls out of the headers would shorten al
 **Lines.** About 500 are added.
 
 **Tests.** `test_model_cache.py` compares bytes and messages with those of an empty cache.
+
+**On a quiet machine,** in turn, with the precompiled headers already made, the model of 40 lines took 14.37, 14.48 and 14.45 core-seconds with 0.3.0, and 6.88, 6.90 and 6.58 after these changes.

@@ -85,4 +85,4 @@ The check of the deal stopped 55 of the 90 runs, and the rest ended right. With 
 - A replacement that follows a young one which failed is set aside for a term, as before. The run then rolls back without it.
 - A machine that restarts at its address after a power cut may have stale connections, which cost the replay.
 - Recorded rows wait for nobody on their way from the stand-ins to the heir, whose memory limit bounds them.
-- No test has a replay with fragments, which need a frame of 32 MB; the last step of a large region has them. Nothing was measured on a quiet machine, with more than one thread a node, or over a real network.
+- No test has a replay with fragments, which need a frame of 32 MB; the last step of a large region has them. Nothing was measured with more than one thread a node. [On 64 real machines](lost-machines-on-64.md) a replay cost 10 s, and gained nothing over a rollback.

@@ -92,4 +92,4 @@ The two versions ran in turn on the same 16, with seed 42. All six runs ended wi
 | 8f6008ef | 107.7, 108.0, 112.7 | 83.0, 82.4, 83.0 |
 
 The medians differ by 3%, again for the worse, but 0.3.0's own runs differ by 18%, and the computing is the same. So the first question stays open at that size of effect.
-**So does the second:** none of the 16 had AVX-512. The changed kernels have run with it only in emulation.
+**So does the second:** none of the 16 had AVX-512. The changed kernels [later passed on machines that have it](lost-machines-on-64.md).
