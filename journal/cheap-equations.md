@@ -86,3 +86,6 @@ So the way is halved wherever intervals do not clear it, for two purposes.
 
 
 **Lines.** About 850 are added to the headers, and 60 deleted.
+
+**On a quiet machine,** 34a2929e against 03559665, in turn, by the clock of the whole command: 100 steps of the three genes on one core. 0.3.0 took 9.23, 9.38 and 9.18 s. The same text now takes 7.39, 7.35 and 7.30, with the same bits.
+A formula takes 0.49, 0.49 and 0.48, which is 19 times as fast, and on lanes 0.35, 0.33 and 0.33. That is 27 to 28 times, so **the aim of 30 on lanes is missed** once the command's start is counted.

@@ -82,3 +82,6 @@ That leaves 20 bytes of writing, for more instructions. Tracing those two functi
 Only `epidemic` may be slower; with change 2 it had 1.018 and 0.973. The compiler's options have not changed. The test of the count of draws costs it 12 million of its rule's 405 million instructions.
 Moving it [behind the test for the first four words](experiments/fused_step/draw-count.patch) spares 7 of those, and moving it out of line 2. That is half a percent of an update, and was not taken.
 32 nodes were not compared with 0.3.0 again.
+
+**Against 0.3.0,** with everything else that has changed up to 34a2929e, logs included; on a quiet machine, in turn, with seed 5521 and equal digests. `cortex` at scale 19.2 on 32 threads took 39.2, 41.0 and 36.9 s, against 41.5, 41.8 and 37.8.
+On 32 nodes, at scale 9.6 to step 700, it took 14.8, 14.8 and 14.1, against 14.8, 15.2 and 14.9. No pair is slower, but both gains lie within 0.3.0's own range.
