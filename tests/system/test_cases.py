@@ -17,13 +17,22 @@ import pytest
 from harness import BUILD, HALO, ROOT
 from known_bugs import expect, known_bug
 from networks import needs_root
-from release_bundles import RELEASES
+from release_bundles import DESCRIBED_RELEASES, RELEASES
 
 CASES = ROOT / "tests/cases"
 SCRIPTS = {f"{path.parent.name}/{path.stem}": path for path in sorted(CASES.glob("*/[!_]*.py"))}
 TABLE = tomllib.loads((CASES / "cases.toml").read_text())
 OPEN = {name: kind for kind, names in TABLE["open"].items() for name in names}
-IN_NAMESPACES = ("cluster/", "installed/", "jobs/", "limits/")
+IN_NAMESPACES = (
+    "cluster/",
+    "installed/",
+    "jobs/",
+    "limits/",
+    "machines/",
+    "operator/",
+    "record/",
+    "reports/",
+)
 RELEASE_BUILDS = Path(os.environ.get("HALO_RELEASES", BUILD / "releases"))
 PATIENCE_S = 850
 
@@ -46,7 +55,7 @@ def build_releases():
     RELEASE_BUILDS.mkdir(exist_ok=True)
     with (RELEASE_BUILDS / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        for folder in (RELEASE_BUILDS / release for release in [*RELEASES, "3a395005"]):
+        for folder in (RELEASE_BUILDS / release for release in [*RELEASES, *DESCRIBED_RELEASES]):
             if not (folder / "build/bin/halo").exists():
                 shutil.rmtree(folder, ignore_errors=True)
                 subprocess.run(["git", "clone", "--quiet", "--no-checkout", ROOT, folder], check=True)
