@@ -13,6 +13,7 @@ MODEL = """import enum, functools, math, random, time
 import numpy as np
 from halosim.lang import *
 LOG, WEIGHTS, SINGLES, NAMES = [], np.ones(3), np.ones(3, 'f4'), {{1: 2}}
+COUNT = np.int64(3)
 class Fate(enum.IntEnum):
     alive = 0
     def __bool__(self): return True
@@ -50,7 +51,15 @@ IN_RULES = {
     "self.size = SINGLES[0]": "with float() or .tolist()",
     "x = WEIGHTS * 2": "does not take an array",
     "x = 1 == WEIGHTS": "cannot be compared",
-    "x = self.random_bits() + int(WEIGHTS[0])": "its ints end at 2**63",
+    "x = 2**63 + (COUNT + self.age)": "its ints end at 2**63",
+    "x = NAMES.get([1])": "and not a list",
+    "x = WEIGHTS[[0]]": "one int for each of its dimensions",
+    "x = self.weight in WEIGHTS": "make the array a tuple",
+    "x = self.weight * (WEIGHTS[0] > self.size)": "write int(x)",
+    "x = round(COUNT + self.age)": "write int(x)",
+    "self.size = self.__rate": "one underscore",
+    "x = self.size in range(10**9)": "there are too many",
+    "x = self.age in [*range(15000)] or self.wide in [*range(15000)]": "there are too many",
     "if WEIGHTS: pass": "is no condition",
     "x = (WEIGHTS[0] > self.size) + (WEIGHTS[1] > self.size)": "write int(x)",
     "self.size = time.time()": "a model cannot call time()",
@@ -137,6 +146,14 @@ REFUSED = [
     ("kind", "host: Link['Mouse']", "kinds that the model lists: Cell"),
     ("kind", "fate: enum.Enum('Fate', 'a b')", "derive Fate from enum.IntEnum"),
     ("kind", "fate: Fate", "cannot have __bool__"),
+    ("kind", "fate: enum.IntEnum('Fate', 'a b')", "no member of Fate is 0"),
+    ("kind", "layer: enum.IntEnum('Layer', ['1', '2/3'], start=0)", "would be read as a value"),
+    ("kind", "partner: 'Cell'", 'write Link["Cell"]'),
+    ("kind", "flag: bool = property(lambda self: False)", "a method or a property too"),
+    ("model", "rate: float = parameter(0.1, 0, None)", "leave an end out"),
+    ("model", "flag: bool = parameter(True, 'its help')", "leave an end out"),
+    ("model", "salt: u64 = parameter(2**53 + 1)", "make this a constant"),
+    ("setup", "self.__rate = 1", "one underscore"),
     ("model", "rate = parameter(0.5)", "annotate this parameter"),
     ("model", "rate: float = parameter(2, 0, 1)", "within its range"),
     ("model", "def step(self): pass", "only the `step` of each agent"),
@@ -173,6 +190,54 @@ def test_a_mistake_is_refused_with_its_line_and_advice(part, mistake, advice, tm
         path.read_text().splitlines()[line - 1].strip(),
     )
     assert advice in problem
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"rule": "self.neighbours(Cell)"},
+        {"rule": "self.neighbours()"},
+        {"rule": "self.find(Cell, self.id)"},
+        {"rule": "self.messages(Call); self.send(self.neighbours(Stem)[0], Shout())"},
+        {"setup": "world.subpopulation(Cell, lambda other: True)"},
+        {"setup": "world.add_term(world.pair_sum(), Stem, Cell, lambda me, other: 1)"},
+    ],
+    ids=str,
+)
+def test_a_search_that_would_miss_a_derived_class_is_refused(parts, tmp_path):
+    path = written(tmp_path / "dish.py", **parts)
+    derived = "class Stem(Cell): pass\nclass Call(Message): pass\nclass Shout(Call): pass\n"
+    path.write_text(path.read_text() + derived + "Dish.kinds = [Cell, Stem]\n")
+    with pytest.raises(
+        lang.ModelError, match=r"line \d+\n.*\n\w+ derives from \w+, but this would find only"
+    ):
+        lang.translate(load(path).Dish)
+
+
+def test_fields_and_settings_hold_what_was_declared(tmp_path):
+    kind = "health: enum.IntEnum('Health', {'ill': 1, 'well': 0})"
+    module = load(written(tmp_path / "dish.py", kind=kind))
+    assert module.Cell().health.name == "well"
+    assert re.search(r"py_health = py_Health\(int32_t\{0\}\)", lang.translate(module.Dish).cpp)
+
+    class Arm(lang.Record):
+        model: int = 0
+
+    assert Arm(model=2).model == 2
+    assert repr((lang.cell.Contact(adhesion=0.5).adhesion, lang.cell.Phase(3).minutes)) == "(f32(0.5), 3.0)"
+
+
+def test_a_model_in_a_file_of_tests_may_assert():
+    class Dot(lang.Agent):
+        size: float = 1.0
+
+        def step(self):
+            assert self.size > 0
+
+    class Dish(lang.Model):
+        kinds = [Dot]
+
+    assert "AssertionError: self.size > 0" in lang.translate(Dish).cpp
 
 
 def test_under_cpython_a_name_keeps_the_list_that_was_replaced(tmp_path, monkeypatch):

@@ -17,6 +17,7 @@ from halosim.lang.binding import BINDINGS, LIBRARY
 from halosim.lang.translator import bindings, expressions, functions, libraries, reductions, statements
 from harness import BUILD, HALO, ROOT, Scenario, halo
 from python_models.digests import by_cpython, by_halo, load, results_of
+from python_models.plain_programs import FORMS, Probes
 from python_models.random_programs import model_text, tissue_text
 
 SEEDS = (1, 2)
@@ -144,6 +145,12 @@ def test_the_random_programs_use_everything_that_is_accepted(tmp_path):
             )
         finally:
             sys.settrace(None)
+    probes = Probes(FORMS["ACCEPTED"], tmp_path)
+    sys.settrace(trace)
+    try:
+        probes.translated(range(len(probes.forms)))
+    finally:
+        sys.settrace(None)
 
     tables = [BINDINGS, LIBRARY, functions.FUNCTIONS, reductions.REDUCTIONS, statements.STATEMENTS]
     missed = [

@@ -13,7 +13,7 @@ from __future__ import annotations
 import functools
 import sys
 from dataclasses import dataclass
-from typing import Any, Callable, TypeVar
+from typing import Any, Callable, TypeVar, cast
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Class = TypeVar("Class", bound=type)
@@ -34,6 +34,19 @@ class Handle:
 BINDINGS: dict[Callable[..., Any], Binding] = {}
 
 
+def with_pythons_numbers(function: Function) -> Function:
+    """The meaning of a method is written for exact ints, and NumPy's would wrap round."""
+
+    def plain(value: Any) -> Any:
+        return value.item() if type(value).__module__ == "numpy" and getattr(value, "ndim", 1) == 0 else value
+
+    @functools.wraps(function)
+    def calling(*arguments: Any, **keywords: Any) -> Any:
+        return function(*map(plain, arguments), **{name: plain(each) for name, each in keywords.items()})
+
+    return cast(Function, calling)
+
+
 def bound(
     on_lanes: bool = False,
     only_reads: bool = False,
@@ -41,6 +54,8 @@ def bound(
     may_only_fail: bool = False,
 ) -> Callable[[Function], Function]:
     def mark(function: Function) -> Function:
+        if any(whole in hint for hint in function.__annotations__.values() for whole in ("i32", "u64")):
+            function = with_pythons_numbers(function)
         BINDINGS[function] = Binding(on_lanes, only_reads, is_same_for_all, may_only_fail)
         return function
 

@@ -35,6 +35,14 @@ def _part(cls: Class) -> Class:
     return in_cpp(f"halo::cell::{cls.__name__}")(cls)
 
 
+class _Settings:
+    def __post_init__(self) -> None:
+        """Each number gets the type that it has in C++, as in a field."""
+        for name, hint in type(self).__annotations__.items():
+            if convert := {"bool": bool, "f32": f32, "float": float}.get(hint):
+                vars(self)[name] = convert(getattr(self, name))
+
+
 @_part
 class Body(Record):
     """A cell's volume. The defaults are those of a grown cell, of 2,494 cubic micrometres."""
@@ -57,7 +65,7 @@ class Body(Record):
 
 @_part
 @dataclass(frozen=True)
-class VolumeModel:
+class VolumeModel(_Settings):
     """The targets towards which a body relaxes, and how fast."""
 
     fluid_fraction: float = 0.75
@@ -89,7 +97,7 @@ class Cycle(Record):
 
 @_part
 @dataclass(frozen=True)
-class Phase:
+class Phase(_Settings):
     minutes: float = 0  # its mean length
     fixed: bool = False  # it has exactly that length; otherwise the cell leaves it at a constant rate
     size: float = 1  # what the cell grows towards, in grown cells
@@ -98,7 +106,7 @@ class Phase:
 
 @_part
 @dataclass(frozen=True)
-class CycleModel:
+class CycleModel(_Settings):
     """A ring of phases."""
 
     phases: Sequence[Phase] = ()
@@ -161,7 +169,7 @@ def start_necrosis(death: Death, body: Body) -> None: ...
 
 @_part
 @dataclass(frozen=True)
-class DeathModel:
+class DeathModel(_Settings):
     shrinking: VolumeModel = VolumeModel(0, 0, 0, 3 / 60, 0.35 / 60, 1 / 60)
     swelling: VolumeModel = VolumeModel(1, 0, 0, 0.67 / 60, 0.13 / 60, 0.0032 / 60)
     drying: VolumeModel = VolumeModel(0, 0, 0, 0.05 / 60, 0.13 / 60, 0.0032 / 60)
@@ -186,7 +194,7 @@ class Cues(Record):
 
 @_part
 @dataclass(frozen=True)
-class CellLine:
+class CellLine(_Settings):
     """Growth, the cycle and death together."""
 
     volume: VolumeModel = VolumeModel()
@@ -201,7 +209,7 @@ class CellLine:
 
 @_part
 @dataclass(frozen=True)
-class Oxygen:
+class Oxygen(_Settings):
     """In mmHg. It comes from the walls that are not periodic, and is kept at its steady state."""
 
     diffusion: float = 1e5
@@ -247,7 +255,7 @@ def fill_ball(plot: Plot, centre: Vec3, radius: float, spacing: float, place: Ca
 
 @_part
 @dataclass(frozen=True)
-class Contact:
+class Contact(_Settings):
     """Cells repel within the sum of their radii, and adhere within `reach` times that."""
 
     repulsion: f32 = 10
@@ -257,7 +265,7 @@ class Contact:
 
 @_part
 @dataclass(frozen=True)
-class Spring:
+class Spring(_Settings):
     """It pulls a cell and its attachment's partner together."""
 
     stiffness: f32 = 0.01
@@ -265,7 +273,7 @@ class Spring:
 
 @_part
 @dataclass(frozen=True)
-class GeneralisedSpring:
+class GeneralisedSpring(_Settings):
     """The force of Chaste's overlapping spheres."""
 
     stiffness: float = 15 / 60
@@ -285,7 +293,7 @@ class Sisters(Record):
 
 @_part
 @dataclass(frozen=True)
-class Mechanics:
+class Mechanics(_Settings):
     """The velocity that other cells give to a cell. Each kind shows its size as `body` or as `radius`."""
 
     sum_: PairSum = field(default=None, repr=False)  # type: ignore[assignment]
@@ -315,7 +323,7 @@ class Freedom(Record):
 
 @_part
 @dataclass(frozen=True)
-class Crowding:
+class Crowding(_Settings):
     """For contact inhibition in a flat world."""
 
     sum_: PairSum = field(default=None, repr=False)  # type: ignore[assignment]
@@ -329,7 +337,7 @@ class Crowding:
 
 @_part
 @dataclass(frozen=True)
-class Compression:
+class Compression(_Settings):
     """How much room a cell has, as Chaste measures it."""
 
     sum_: PairSum = field(default=None, repr=False)  # type: ignore[assignment]
@@ -349,7 +357,7 @@ class Motility(Record):
 
 @_part
 @dataclass(frozen=True)
-class MotilityModel:
+class MotilityModel(_Settings):
     """A walk that keeps its direction for a while. Each method lets time pass, and gives the velocity."""
 
     speed: float = 1
@@ -375,7 +383,7 @@ class Attachment(Record):
 
 @_part
 @dataclass(frozen=True)
-class AttachmentModel:
+class AttachmentModel(_Settings):
     rate: float = 0.2  # of taking hold, for each suitable neighbour
     range: float = 18  # between the centres; at most world.radius
     lifetime: float = 60  # the mean time until it lets go
@@ -404,7 +412,7 @@ class Damage(Record):
 
 @_part
 @dataclass(frozen=True)
-class AttackModel:
+class AttackModel(_Settings):
     damage_rate: float = 1  # for each attacker
     repair_rate: float = 0  # the share of its damage that a cell repairs in a minute
 
@@ -428,7 +436,7 @@ class Meal(Message):
 
 @_part
 @dataclass(frozen=True)
-class EatingModel:
+class EatingModel(_Settings):
     rate: float = 0.1  # of biting, for each edible neighbour
     range: float = 18  # between the centres; at most world.radius
 

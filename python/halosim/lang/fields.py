@@ -6,8 +6,10 @@ import enum
 import functools
 import inspect
 import linecache
+import re
 import sys
 import typing
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Annotated, Any, Callable, ClassVar, Generic, NoReturn, TypeVar
 
@@ -18,7 +20,11 @@ from halosim.lang.numbers import Vec3, Vec3f, f32
 T = TypeVar("T")
 Kind = TypeVar("Kind", covariant=True)
 MOST_FIELDS = 64
-HARMLESS = ("__annotate__", "__annotate_func__", "__format__", "__repr__", "__str__")
+HARMLESS = (
+    "__annotate__", "__annotate_func__", "__class_getitem__", "__dict__", "__format__", "__init_subclass__",
+    "__repr__", "__str__", "__weakref__",
+)  # fmt: skip
+KNOWN_PACKAGES = ("abc", "builtins", "enum", "halosim", "typing")  # whose special methods are allowed for
 
 
 class ModelError(BadInput):
@@ -98,6 +104,8 @@ class Declared:
 
     def __init_subclass__(cls) -> None:
         frame = sys._getframe(1)
+        while frame.f_code.co_name in ("__init_subclass__", "__new__") and frame.f_back:  # as ABCMeta's
+            frame = frame.f_back
         file = frame.f_code.co_filename
         linecache.checkcache(file)
         text = "".join(linecache.getlines(file, frame.f_globals))
@@ -125,15 +133,15 @@ def own_annotations(cls: type) -> dict[str, Any]:
 
 
 def annotations_of(cls: type[Declared]) -> dict[str, Any]:
-    """Those of the user's classes, bases first. One of `model` is only for the editor."""
-    found = {}
+    """Those of the user's classes, bases first. An agent's `model` is only for the editor."""
+    found, has_model = {}, any("model" in vars(base) for base in cls.__mro__ if is_halos(base))
     for base in reversed(cls.__mro__):
         if issubclass(base, Declared) and not is_halos(base):
             for name, hint in own_annotations(base).items():
                 try:
-                    if name != "model":
+                    if name != "model" or not has_model:
                         found[name] = eval(hint, base._origin.names) if isinstance(hint, str) else hint
-                except (NameError, SyntaxError, TypeError) as error:
+                except (AttributeError, NameError, SyntaxError, TypeError) as error:
                     refuse_class(cls, name, f"{error}: define the type at the top level of the file")
     return {name: hint for name, hint in found.items() if (typing.get_origin(hint) or hint) is not ClassVar}
 
@@ -146,15 +154,43 @@ def is_record(type_: Any) -> bool:
     return isinstance(type_, type) and issubclass(type_, Declared) and hasattr(type_, "_is_record")
 
 
-def special_method_of(cls: type) -> str | None:
+def special_method_of(cls: type, allowed: tuple[str, ...] = ()) -> str | None:
     """One that the user has defined, and that CPython would call where a translation does not."""
-    for base in cls.__mro__:
+
+    def is_known(thing: Any) -> bool:
+        return str(getattr(thing, "__module__", "")).partition(".")[0] in KNOWN_PACKAGES
+
+    for base in (each for each in cls.__mro__ if not is_known(each)):
         for name, member in vars(base).items():
-            package = str(getattr(member, "__module__", "enum")).partition(".")[0]
-            is_users = callable(member) and package not in ("builtins", "enum", "halosim", "None")
-            if is_users and name.startswith("__") and name not in HARMLESS:
+            is_special = name.startswith("__") and name.endswith("__") and name not in (*HARMLESS, *allowed)
+            is_method = callable(member) or hasattr(member, "__get__")
+            # An enum's class is given copies of some methods of its bases.
+            is_copy = (
+                is_enum(cls) and (is_known(member) or not hasattr(member, "__code__")) and callable(member)
+            )
+            if is_special and is_method and not is_copy:
                 return name
     return None
+
+
+def flaw_of_enum(cls: Any) -> str | None:
+    own = [name for name in ("name", "value") if isinstance(inspect.getattr_static(cls, name), property)]
+    method = special_method_of(cls) or next(iter(own), None)
+    return method and f"a model's enum cannot have {method}: use a plain method"
+
+
+def missed_by_search(cls: type, others: Iterable[type]) -> str | None:
+    """halo finds only agents and messages of the very class. This says so, if one of `others` is missed."""
+    derived = next((each.__name__ for each in others if each is not cls and issubclass(each, cls)), None)
+    return derived and (
+        f"{derived} derives from {cls.__name__}, but this would find only the {cls.__name__} itself: derive "
+        "both from a third class that has what they share, and ask for each of the two"
+    )
+
+
+def reads_as_number(name: str) -> bool:
+    """Tables have an enum's members by name or by value, so the two must not be confused."""
+    return bool(re.fullmatch(r"\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*", name))
 
 
 def stored_type(hint: Any, default: Any = None) -> Any:
@@ -168,8 +204,12 @@ def stored_type(hint: Any, default: Any = None) -> Any:
         return ListOf(stored_type(typing.get_args(hint)[0], default[0]), len(default))
     if is_enum(hint) and not (issubclass(hint, enum.IntEnum) and all(0 <= each <= 255 for each in hint)):
         raise TypeError(f"derive {hint.__name__} from enum.IntEnum, and give it values from 0 to 255")
-    if is_enum(hint) and (method := special_method_of(hint)):
-        raise TypeError(f"a model's enum cannot have {method}: use a plain method")
+    if is_enum(hint) and (flaw := flaw_of_enum(hint)):
+        raise TypeError(flaw)
+    if is_enum(hint) and (name := next(filter(reads_as_number, hint.__members__), None)):
+        raise TypeError(
+            f"the name {name!r} in {hint.__name__} would be read as a value: begin it with a letter"
+        )
     if hint in (bool, float, f32, Vec3, Vec3f, Id) or is_enum(hint) or is_record(hint):
         return hint
     if hint is int:
@@ -208,16 +248,37 @@ def fields_of(cls: type[Declared]) -> dict[str, Field]:
             refuse_class(cls, name, f"halo uses the name `{name}` itself: give this field another")
         try:
             type_ = stored_type(hint, getattr(cls, name, None))
+            if holds(type_, cls, set()):
+                raise TypeError(
+                    f'no class can hold itself: to name another agent, write Link["{cls.__name__}"]'
+                )
+            if hasattr(type(inspect.getattr_static(cls, name, None)), "__get__"):
+                raise TypeError("a field cannot be a method or a property too: give one of them another name")
+            default = getattr(cls, name) if hasattr(cls, name) else zero_of(type_)
         except TypeError as error:
             refuse_class(cls, name, str(error))
-        default = getattr(cls, name) if hasattr(cls, name) else zero_of(type_)
         fields[name] = Field(type_, default, "visible" in getattr(hint, "__metadata__", ()))
         if sum(each.is_visible == fields[name].is_visible for each in fields.values()) > MOST_FIELDS:
             refuse_class(cls, name, f"there are over {MOST_FIELDS} fields: put some in a list or a Record")
     return fields
 
 
+def holds(type_: Any, cls: type, seen: set[type]) -> bool:
+    """Whether that type, or annotation, is the class or has it in some field."""
+    if isinstance(type_, ListOf) or typing.get_origin(type_) in (Annotated, list):
+        return holds(type_.item if isinstance(type_, ListOf) else typing.get_args(type_)[0], cls, seen)
+    if not is_record(type_) or type_ in seen:
+        return False
+    seen.add(type_)
+    return type_ is cls or any(holds(each, cls, seen) for each in annotations_of(type_).values())
+
+
 def zero_of(type_: Any) -> Any:
+    """Raises TypeError if it has none."""
     if is_enum(type_):
-        return next(iter(type_))
+        if 0 not in list(type_):
+            raise TypeError(
+                f"a field starts as zero, and no member of {type_.__name__} is 0: give it a default"
+            )
+        return type_(0)
     return 0 if isinstance(type_, Whole) else Id() if isinstance(type_, LinkTo) else type_()

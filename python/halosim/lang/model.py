@@ -7,6 +7,7 @@ import sys
 import typing
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from numbers import Real
 from typing import Any, ClassVar
 
 from halosim.lang.agent import HERE, Agent
@@ -166,11 +167,13 @@ def parameters_of(model: type[Model]) -> dict[str, Parameter]:
         if isinstance(declared := getattr(model, name, None), Parameter):
             try:
                 declared = replace(declared, type=parameter_type(hints.get(name)))
-            except TypeError:
+            except TypeError as error:
                 refuse_class(
                     model,
                     name,
-                    "annotate this parameter as a float, f32, int, bool, IntEnum or Image, "
+                    str(error)
+                    if is_enum(hints.get(name))
+                    else "annotate this parameter as a float, f32, int, bool, IntEnum or Image, "
                     "or as a list of a Record that has only numbers",
                 )
             try:
@@ -181,6 +184,15 @@ def parameters_of(model: type[Model]) -> dict[str, Parameter]:
                 refuse_class(
                     model, name, "an image's default is Image(): give its values when you run the model"
                 )
+            ends = (declared.lowest, declared.highest)
+            if not (all(isinstance(end, (Real, f32)) for end in ends) and isinstance(declared.help, str)):
+                refuse_class(
+                    model,
+                    name,
+                    'write parameter(default, lowest, highest, "help"), or leave an end out: help="..."',
+                )
+            if isinstance(declared.type, Whole) and abs(default) > 2**53:
+                refuse_class(model, name, "a parameter holds no int beyond 2**53: make this a constant")
             if not declared.is_data and not declared.lowest <= float(declared.default) <= declared.highest:
                 refuse_class(model, name, "give this parameter a default within its range")
             found[name] = replace(declared, default=default)

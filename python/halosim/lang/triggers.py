@@ -70,4 +70,4 @@ class Trigger(Handle):
 
 def at_step(step: u64, /) -> Trigger:
     """Fires once, in the step in which `model.steps` is `step`."""
-    return Trigger(_delay=step)
+    return Trigger(_delay=operator.index(step))

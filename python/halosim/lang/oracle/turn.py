@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import inspect
+import itertools
 import math
 from typing import TYPE_CHECKING, Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import Id, fields_of
+from halosim.lang.fields import Id, fields_of, missed_by_search
 from halosim.lang.numbers import Vec3, Vector, dot, f32, length, narrow
 from halosim.lang.oracle.streams import Stream
 from halosim.lang.records import Message, Record, overwritten, stored
@@ -54,6 +55,8 @@ class Turn:
         self.lent: list[Record] = []  # the fields that a library has changed, which it knows by their places
 
     def near(self, kind: type[Agent], within: float | None) -> list[tuple[Shown, Vec3]]:
+        if kind not in self.run.model.kinds:
+            raise TypeError(f"one of the model's `kinds` is needed here, and not {kind.__name__}")
         radius, found = self.run.world.radius, []
         reach = radius if within is None else float(within)
         if not 0 <= reach <= radius:
@@ -68,6 +71,8 @@ class Turn:
     def neighbours(self, among: Any, within: float | None) -> list[Seen]:
         if isinstance(among, Subpopulation):
             return [other for other in self.neighbours(among._kind, within) if among._test(other)]
+        if missed := missed_by_search(among, self.run.model.kinds):
+            raise TypeError(missed)
         return [Seen(*each) for each in self.near(among, within)]
 
     def follow(self, link: Id) -> Seen | None:
@@ -75,7 +80,9 @@ class Turn:
             return None
         longest = self.run.world._longest_links.get(self.shown["<kind>"], math.inf)
         for kind in self.run.model.kinds:
-            for other in self.neighbours(kind, None) if kind.__name__ in link.kinds else ():
+            for other in itertools.starmap(
+                Seen, self.near(kind, None) if kind.__name__ in link.kinds else ()
+            ):
                 if other.id == link and dot(other.offset, other.offset) <= longest * longest:
                     return other
         raise LookupError("a link has broken")

@@ -4,9 +4,11 @@ Every call is inlined, and whatever is known at translation is computed then, by
 annotations, and only the operations that are written out here can reach the C++.
 
     values, context           what is known of a value; the state of a translation, and its errors
+    constants                 the allow-list of the Python objects that a model may read
     statements, expressions   one function for each node of Python's syntax that is accepted
     paths, loops              where control flow parts and meets
     integers, arithmetic      operators
+    numpy_numbers             where NumPy's numbers differ from Python's
     places, attributes        fields, and what else follows a dot
     replacements              names for a list or a record whose field has been given another
     containers                tuples, dictionaries, arrays and tables

@@ -8,7 +8,8 @@ from typing import Any, Callable
 
 from halosim.lang.fields import I32, I64, Id
 from halosim.lang.numbers import f32
-from halosim.lang.translator import integers
+from halosim.lang.translator import constants, integers, loops, numpy_numbers
+from halosim.lang.translator.code import InRates
 from halosim.lang.translator.context import Context
 from halosim.lang.translator.cpp import SIMPLE_TYPES
 from halosim.lang.translator.integers import COMPARISONS, settled
@@ -16,14 +17,18 @@ from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
     Inbox,
+    List,
     Maybe,
     Neighbours,
+    Numpy,
     Other,
     Pending,
     Rows,
     Value,
     describe,
     is_static,
+    numpy_of,
+    pythons,
     type_of,
 )
 from halosim.lang.triggers import Condition, Reading
@@ -49,10 +54,16 @@ AMBIGUOUS = "this is an int on one path and a float on another: write its consta
 
 def by_cpython(t: Context, function: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
     try:
-        result = function(*arguments, **keywords)
-    except (ArithmeticError, LookupError, TypeError, ValueError) as error:
+        result = function(
+            *constants.thawed(arguments), **{n: constants.thawed(x) for n, x in keywords.items()}
+        )
+    except (ArithmeticError, LookupError, RuntimeWarning, TypeError, ValueError) as error:
         t.refuse(f"{type(error).__name__}: {error}")
-    return t.refuse("this is a complex number") if isinstance(result, complex) else result
+    return (
+        t.refuse("this is a complex number")
+        if isinstance(result, complex)
+        else t.usable(constants.frozen(result))
+    )
 
 
 def definite(t: Context, value: Any) -> Any:
@@ -61,11 +72,6 @@ def definite(t: Context, value: Any) -> Any:
         t.check(negation(t, value.exists), "TypeError: this is None: test it with `is None` first")
         return value.value
     return value
-
-
-def note_sum_of_bools(t: Context, *operands: Any) -> None:
-    if all(type_of(each) is bool for each in operands):
-        t.unlike_numpy = t.unlike_numpy or t.traceback()
 
 
 def real(t: Context, value: Any, type_: type) -> Value:
@@ -79,7 +85,7 @@ def real(t: Context, value: Any, type_: type) -> Value:
     if number.type is int and type_ is f32 and number.whole is not I32:
         number = real(t, number, float)  # as f32() rounds twice
     if number.type is type_:
-        return replace(number, may_be_int=False)
+        return replace(number, may_be_int=False, numpy=Numpy.no)
     return t.let(f"fn::convert<{SIMPLE_TYPES[type_]}>({number.code})", type_, number)
 
 
@@ -94,7 +100,9 @@ def exact_real(t: Context, value: Any) -> Value:
 
 def to_int(t: Context, value: Any, rounding: str = "") -> Value:
     if type_of(value) in (int, bool):
-        return replace(integers.integer(t, value), tag=None)
+        if rounding and numpy_of(value):
+            t.refuse("NumPy's versions round an int or a bool differently: write int(x)")
+        return replace(integers.integer(t, pythons(value)), tag=None)
     number = real(t, value, float)
     if rounding:
         number = t.let(f"{rounding}({number.code})", float, number, lanes=rounding.startswith("fn::"))
@@ -106,6 +114,8 @@ def to_int(t: Context, value: Any, rounding: str = "") -> Value:
 def truth(t: Context, value: Any) -> Any:
     if is_static(value) or isinstance(value, tuple):
         return bool(value)
+    if type_of(value) is bool:
+        return {"true": True, "false": False}.get(value.code, pythons(value))
     if isinstance(value, Other):
         return value.exists
     if isinstance(value, Maybe):
@@ -123,7 +133,7 @@ def truth(t: Context, value: Any) -> Any:
         )
     if type_of(value) not in (*NUMBERS, Id):
         t.refuse(f"{describe(value)} is no condition: compare it with something")
-    return value if type_of(value) is bool else compare(t, "!=", value, Id() if type_of(value) is Id else 0)
+    return compare(t, "!=", value, Id() if type_of(value) is Id else 0)
 
 
 def negation(t: Context, condition: Any) -> Any:
@@ -138,6 +148,7 @@ def spread(t: Context, *values: Value) -> list[Value]:
 
 
 def compare(t: Context, sign: str, a: Any, b: Any) -> Any:
+    """Gives Python's bool, even where NumPy would give its own."""
     if sign in ("==", "!=") and (a is None) != (b is None):
         other = a if b is None else b
         exists = other.exists if isinstance(other, (Maybe, Other)) else True
@@ -149,7 +160,8 @@ def compare(t: Context, sign: str, a: Any, b: Any) -> Any:
     a, b = definite(t, a), definite(t, b)
     types = {type_of(a), type_of(b)}
     if is_static(a) and is_static(b) and not isinstance(a, tuple):
-        return by_cpython(t, COMPARISONS[sign], a, b)
+        return truth(t, by_cpython(t, COMPARISONS[sign], a, b))
+    a, b = numpy_numbers.operands(t, a, b, takes_bools=True)
     if types <= {int, bool}:
         return integers.compare(t, sign, a, b)
     if Reading in types and len(types & set(NUMBERS)) == 1 and sign not in ("==", "!="):
@@ -173,7 +185,7 @@ def is_whole_on_some_path(value: Any) -> bool:
     return type_of(value) in (int, bool) or getattr(value, "may_be_int", False)
 
 
-def real_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
+def real_binary(t: Context, sign: str, a: Any, b: Any, numpy: Numpy) -> Value:
     type_ = f32 if f32 in (type_of(a), type_of(b)) else float
     if sign not in (("+", "-", "*", "/") if type_ is f32 else ("+", "-", "*", "/", "//", "%")):
         t.refuse(f"{sign} does not take {describe(a)} and {describe(b)}")
@@ -184,10 +196,11 @@ def real_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
         t.refuse(AMBIGUOUS)
     x, y = (exact_real(t, each) if may_be_ints else real(t, each, type_) for each in (a, b))
     if sign in ("/", "//", "%"):
+        in_rates = InRates.passes if numpy is Numpy.yes and sign == "/" else InRates.fails
         t.check(
             type_(b) == 0 if is_static(b) else compare(t, "==", y, 0.0),
             "ZeroDivisionError: division by zero",
-            True,
+            in_rates if numpy and type_ is float else InRates.gives_nan,
         )
     if sign in ("//", "%"):
         code = f"py::{'modulo' if sign == '%' else 'floor_divide'}({x.code}, {y.code})"
@@ -209,7 +222,7 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
         x, y = t.lift(a), real(t, b, vector.real)
         if sign == "/":
             is_zero = vector.real(b) == 0 if is_static(b) else compare(t, "==", y, 0.0)
-            t.check(is_zero, "ZeroDivisionError: division by zero", True)
+            t.check(is_zero, "ZeroDivisionError: division by zero", InRates.gives_nan)
         if y.varies:
             x, y = spread(t, x, y)
     elif Observable in (vector, type_of(b)):
@@ -226,14 +239,17 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
 def binary(t: Context, sign: str, a: Any, b: Any) -> Any:
     """The result may be Pending."""
     a, b = definite(t, a), definite(t, b)
-    a, b = integers.noted(t, a), integers.noted(t, b)
-    if sign not in "&|^":
-        note_sum_of_bools(t, a, b)
-    types = {type_of(a), type_of(b)}
-    if sign == "*" and isinstance(a, tuple) and type(b) is int:
-        return a * b
+    types, numpy = {type_of(a), type_of(b)}, max(numpy_of(a), numpy_of(b))
+    if sign == "*" and isinstance(a, tuple) and type(pythons(b)) is int:
+        return (List if type(a) is List else tuple)(loops.unpacked(t, a) * pythons(b))
     if is_static(a) and is_static(b) and (types <= {*NUMBERS, *VECTORS} or (types, sign) == ({str}, "+")):
-        return integers.noted(t, by_cpython(t, OPERATORS[sign], a, b))
+        return by_cpython(t, OPERATORS[sign], a, b)
+    a, b = numpy_numbers.operands(t, a, b, takes_bools=sign in "&|^")
+    return numpy_numbers.marked(t, varying_binary(t, sign, a, b, numpy), numpy)
+
+
+def varying_binary(t: Context, sign: str, a: Any, b: Any, numpy: Numpy) -> Any:
+    types = {type_of(a), type_of(b)}
     if sign == "**":
         if not (type(b) is int and b == 2 and type_of(a) is int):
             t.refuse(
@@ -251,7 +267,7 @@ def binary(t: Context, sign: str, a: Any, b: Any) -> Any:
     if types <= {int, bool} and sign != "/":
         return integers.binary(t, sign, a, b)
     if types <= set(NUMBERS):
-        return real_binary(t, sign, a, b)
+        return real_binary(t, sign, a, b, numpy)
     return vector_binary(t, sign, a, b)
 
 
@@ -259,7 +275,11 @@ def minus(t: Context, value: Any) -> Any:
     if type_of(value) not in (*NUMBERS, *VECTORS):
         t.refuse(f"- does not take {describe(value)}")
     if is_static(value):
-        return -value
+        return by_cpython(t, operator.neg, value)
     if type_of(value) in (int, bool):
-        return Pending("-", 0, value)
-    return t.refuse(AMBIGUOUS) if value.may_be_int else t.let(f"-{value.code}", value.type, value)
+        return Pending("-", 0, value, numpy_of(value))
+    return (
+        t.refuse(AMBIGUOUS)
+        if value.may_be_int
+        else t.let(f"-{value.code}", value.type, value, numpy=value.numpy)
+    )

@@ -2,22 +2,23 @@
 
 from __future__ import annotations
 
-import dataclasses
 import enum
 import inspect
 import types
+from collections import namedtuple
 from dataclasses import replace
 from typing import Any
 
 from halosim.lang.agent import Sum
 from halosim.lang.binding import CPP_NAMES, Handle, hints_of
-from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_enum, is_record, special_method_of
+from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_record
 from halosim.lang.model import Site, parameters_of
 from halosim.lang.numbers import Vec3
 from halosim.lang.translator import (
     arithmetic,
     bindings,
     calls,
+    constants,
     containers,
     integers,
     libraries,
@@ -30,18 +31,21 @@ from halosim.lang.translator.cpp import HandleOf, ascii_word
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
-    Array,
     Choice,
     Dictionary,
+    List,
     Method,
+    Numpy,
     Other,
     Place,
     Receiver,
     Rows,
     Super,
+    Unusable,
     Value,
     describe,
     is_static,
+    numpy_of,
     type_of,
 )
 from halosim.lang.triggers import Trigger
@@ -49,33 +53,23 @@ from halosim.lang.world import Box, World
 
 ONLY_SETUP = "only setup may change the model, since rules run on many machines at once: use a field"
 ABSENT = object()
-MOST_IN_ARRAY = 4096  # each item becomes a branch
+# These descriptors only read what is stored: in a slot, and in a named tuple.
+SLOTS = (types.MemberDescriptorType, type(vars(namedtuple("Pair", "first"))["first"]))
 
 
-def frozen(t: Context, value: Any) -> Any:
-    """A constant from outside the function, as it is now."""
-    if type(value) in (list, tuple):
-        return tuple(frozen(t, each) for each in value)
-    if type(value) is dict:
-        return containers.dictionary(t, list(value), [frozen(t, each) for each in value.values()])
-    is_numpys = type(value).__module__ == "numpy" and not callable(value)
-    if is_numpys and str(getattr(value, "dtype", "")) in ("float64", "int64") and value.size <= MOST_IN_ARRAY:
-        t.has_numpy = True
-        return Array(tuple(frozen(t, each) for each in value)) if value.ndim else value.item()
-    if is_numpys:
-        t.refuse(
-            f"of NumPy's values a model takes float64 and int64, and arrays of up to {MOST_IN_ARRAY}: "
-            "convert this with float() or .tolist() where it is made, or make it a table or an image"
-        )
-    if isinstance(value, (int, float)) and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
-        t.refuse(f"this is a {type(value).__name__}: convert it where it is made, with float() or int()")
-    cls = value if is_enum(value) else type(value)
-    if is_enum(cls) and (method := special_method_of(cls)):
-        t.refuse(f"a model's enum cannot have {method}: use a plain method")
-    return value
+def constant(t: Context, value: Any) -> Any:
+    """One from outside the function."""
+    found = constants.frozen(value)
+    return t.refuse(found.reason) if isinstance(found, Unusable) else found
+
+
+def refuse_private(t: Context, name: str) -> None:
+    if name.startswith("__") and not name.endswith("__"):
+        t.refuse(f"Python gives `{name}` another name in each class: begin it with one underscore")
 
 
 def attribute(t: Context, owner: Any, name: str) -> Any:
+    refuse_private(t, name)
     owner = arithmetic.definite(t, owner)
     if isinstance(owner, Dictionary) and name in ("get", "items", "keys", "values"):
         return Method(getattr(dict, name), owner)
@@ -92,46 +86,46 @@ def attribute(t: Context, owner: Any, name: str) -> Any:
     if isinstance(owner, Receiver):
         return of_receiver(t, owner, name)
     if isinstance(owner, Super):
-        base = next((each for each in owner.bases if name in vars(each)), object)
-        return of_class(t, owner.receiver, base, name)
+        return of_class(t, owner.receiver, owner.cls, name, after=owner.after)
     if isinstance(owner, Value):
         return of_value(t, owner, name)
     return of_constant(t, owner, name)
 
 
-def of_class(t: Context, owner: Any, cls: type, name: str) -> Any:
-    found = inspect.getattr_static(cls, name, ABSENT)
+def of_class(t: Context, owner: Any, cls: type, name: str, after: type | None = None) -> Any:
+    """`cls` is the owner's own class. super() looks only among its bases that come `after` another."""
+    bases = cls.__mro__[cls.__mro__.index(after) + 1 if after else 0 :]
+    found: Any = next((vars(each)[name] for each in bases if name in vars(each)), ABSENT)
     if found is ABSENT or name.startswith("__") or name in ("_turn", "_origin", "_is_record"):
         t.refuse(f"AttributeError: {cls.__name__} has no `{name}`")
-    if isinstance(found, property) and found.fget:
+    if type(found) is property and found.fget:
         return calls.call(t, Method(found.fget, owner), (), {})
-    if isinstance(found, (staticmethod, classmethod)):
+    if type(found) in (staticmethod, classmethod):
         return found.__func__ if isinstance(found, staticmethod) else Method(found.__func__, cls)
     if isinstance(found, types.FunctionType):
         return Method(found, owner)
     if hasattr(type(found), "__get__"):
         t.refuse(f"`{name}` is a {type(found).__name__}: make it a plain method or property")
-    return frozen(t, found)
+    return constant(t, found)
 
 
 def of_constant(t: Context, owner: Any, name: str) -> Any:
     """Only what is stored is read, so that no code of the user's runs now instead of in the model."""
-    if type(owner) is tuple:
+    if type_of(owner) is tuple:
         t.refuse(f"in a model a list has no `{name}`, and cannot change: make a new one, or use a field")
-    if not is_static(owner) or not hasattr(owner, name) and not hasattr(type(owner), name):
+    is_module = isinstance(owner, types.ModuleType)
+    found = inspect.getattr_static(owner, name, ABSENT) if is_static(owner) else ABSENT
+    if found is ABSENT and not (is_module and hasattr(owner, name)):
         t.refuse(f"AttributeError: {describe(owner)} has no `{name}`")
     is_stored = (
-        isinstance(owner, (types.ModuleType, type, *VECTORS))
+        isinstance(owner, (types.ModuleType, type))
+        or type(found) in SLOTS
         or (isinstance(owner, enum.Enum) and name in ("name", "value"))
-        or name in getattr(owner, "_fields", ())
-        or (dataclasses.is_dataclass(owner) and name in {each.name for each in dataclasses.fields(owner)})
+        or getattr(owner, "__dict__", {}).get(name, ABSENT) is found
     )
-    if is_stored:
-        found = getattr(owner, name)
-        return Method(found.__func__, found.__self__) if inspect.ismethod(found) else frozen(t, found)
-    if not isinstance(inspect.getattr_static(type(owner), name, None), (types.FunctionType, property)):
-        t.refuse(f"a model cannot use `{name}` of {describe(owner)}. Its lists and constants cannot change")
-    return of_class(t, owner, type(owner), name)
+    if isinstance(owner, type) and type(found).__module__ not in ("builtins", "enum", "types"):
+        return of_class(t, owner, owner, name)
+    return constant(t, getattr(owner, name)) if is_stored else of_class(t, owner, type(owner), name)
 
 
 def of_value(t: Context, owner: Value, name: str) -> Any:
@@ -188,7 +182,7 @@ def of_receiver(t: Context, owner: Receiver, name: str) -> Any:
         if isinstance(member, Dictionary):
             return Dictionary({key: loaded(each) for key, each in member.entries.items()})
         if isinstance(member, tuple):
-            return tuple(map(loaded, member))
+            return type(member)(map(loaded, member))
         return member if isinstance(member, Rows) else places.load(t, member)
 
     if owner.type is World and t.phase is not Phase.setup:
@@ -235,18 +229,25 @@ def member_type(t: Context, value: Any) -> Any:
 
 
 def stored_member(t: Context, name: str, member: Any, value: Any) -> Any:
-    if type(value) is tuple and (member is None or (isinstance(member, tuple) and len(member) == len(value))):
-        return tuple(stored_member(t, name, member and member[i], each) for i, each in enumerate(value))
+    if type_of(value) is tuple and (
+        member is None or (isinstance(member, tuple) and len(member) == len(value))
+    ):
+        sort = List if List in (type(value), type(member)) else tuple
+        return sort(stored_member(t, name, member and member[i], each) for i, each in enumerate(value))
     if isinstance(value, Dictionary) and member is None:
         return Dictionary({key: stored_member(t, name, None, each) for key, each in value.entries.items()})
-    member = member or new_member(t, name, member_type(t, value))
+    numpy = Numpy.maybe if name in t.mixed_members else numpy_of(value)
+    member = member or replace(new_member(t, name, member_type(t, value)), numpy=numpy)
     if name not in parameters_of(t.model) and getattr(member, "type", None) != member_type(t, value):
         t.refuse(f"`{name}` has held another type: keep to one, as in 0.0 for a float")
+    if name not in parameters_of(t.model) and member.numpy is not numpy:
+        t.mixed_members.add(name)  # What has read it is translated again.
     places.store(t, member, integers.settled(t, value))
     return member
 
 
 def set_attribute(t: Context, owner: Receiver, name: str, value: Any) -> None:
+    refuse_private(t, name)
     if t.phase is not Phase.setup:
         t.refuse(ONLY_SETUP)
     if owner.type is World:

@@ -13,15 +13,15 @@ from typing import Any, Callable
 from halosim.lang.agent import Agent
 from halosim.lang.binding import BINDINGS, hints_of
 from halosim.lang.draws import Random
-from halosim.lang.fields import I64, Id, LinkTo, Whole, is_record, stored_type
+from halosim.lang.fields import I64, Id, LinkTo, Whole, is_record, missed_by_search, stored_type
 from halosim.lang.model import Plot
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.records import Message
 from halosim.lang.substances import Meter, Substance
 from halosim.lang.translator import (
     arithmetic,
-    attributes,
     calls,
+    constants,
     functions,
     integers,
     libraries,
@@ -116,7 +116,7 @@ def argument(t: Context, value: Any, hint: Any) -> str:
             t.refuse(f"{len(hints)} values are needed here, and not {len(items)}")
         return f"{{{', '.join(argument(t, *each) for each in zip(items, itertools.cycle(hints)))}}}"
     if hint is Units and isinstance(value, Units):
-        value = functions.units(t, *attributes.frozen(t, tuple(vars(value).values())))
+        value = functions.units(t, *constants.frozen(tuple(vars(value).values())))
     if hint is str and isinstance(value, str):
         return quoted(value)
     if hint is Box and isinstance(value, Box):
@@ -223,13 +223,21 @@ def listed(t: Context, kind: Any) -> str:
     return t.names.of(kind)
 
 
+def searched(t: Context, kind: Any) -> str:
+    """The same, for a kind whose agents halo is to find."""
+    identifier = listed(t, kind)
+    if missed := missed_by_search(kind, t.model.kinds):
+        t.refuse(missed)
+    return identifier
+
+
 def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
     reach = [] if within is None else [arithmetic.real(t, within, float)]
     if isinstance(kind, Value) and getattr(kind.type, "template", None) is Subpopulation:
         kind, text = kind.type.argument, f"neighbours({', '.join(each.code for each in [kind, *reach])})"
     else:
         kind = kind or t.kind
-        text = f"template neighbours<{listed(t, kind)}>({', '.join(each.code for each in reach)})"
+        text = f"template neighbours<{searched(t, kind)}>({', '.join(each.code for each in reach)})"
     varies = any(each.varies for each in reach)
     # Lanes have no list, and would check the range only if they came to count its items.
     lanes = (
@@ -240,7 +248,7 @@ def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
 
 
 def find(t: Context, kind: Any, id: Any) -> Other:
-    code = f"self.find<{listed(t, kind)}>({places.converted(t, id, Id)})"
+    code = f"self.find<{searched(t, kind)}>({places.converted(t, id, Id)})"
     return found_neighbour(t, kind, t.let(code, "neighbour", lanes=False, varies=True))
 
 
@@ -257,10 +265,15 @@ def follow(t: Context, link: Any) -> Other:
     return Other(kinds, "", Value(exists, bool, True, scope=t.body), statement, copies, t.body)
 
 
-def messages(t: Context, type_: Any) -> Inbox:
+def add_message(t: Context, type_: Any) -> None:
     if not (isinstance(type_, type) and issubclass(type_, Message)):
         t.refuse("a class that derives from Message is needed here")
     t.messages.add(type_)
+
+
+def messages(t: Context, type_: Any) -> Inbox:
+    add_message(t, type_)
+    t.inboxes.setdefault(type_, t.traceback())
     return Inbox(type_)
 
 
@@ -281,7 +294,7 @@ def existing_neighbour(t: Context, other: Any) -> str:
 
 
 def send(t: Context, to: Any, message: Any) -> None:
-    messages(t, whole_record(t, message).type)
+    add_message(t, whole_record(t, message).type)
     t.let(
         f"self.send({existing_neighbour(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True
     )
@@ -316,7 +329,7 @@ def add_term(
     in_contact = how.get("in_contact", False)
     if real not in (float, f32) or not is_static(in_contact):
         t.refuse("give real=float or real=f32, and in_contact=True or False")
-    pair = f"{listed(t, kind)}, {listed(t, other_kind)}, {t.names.type(real)}"
+    pair = f"{searched(t, kind)}, {searched(t, other_kind)}, {t.names.type(real)}"
     me = shown("pair.self", kind, id=Value("pair.self_id", Id))
     other = shown(
         "pair.other", other_kind, id=Value("pair.other_id", Id), distance=Value("pair.distance", real)
@@ -367,6 +380,11 @@ def record(t: Context, table: Any, row: Any) -> None:
     t.let(f"self.record({table.code}, {row.code})", None, lanes=False, effect=True, throws=True)
 
 
+def subpopulation(t: Context, kind: Any, test: Any) -> Value:
+    searched(t, kind)
+    return of_visible(t, "subpopulation", kind, test, bool, HandleOf(Subpopulation, kind))
+
+
 def extent(t: Context, kind: Any, function: Any) -> None:
     of_visible(t, "extent", kind, function, f32)
 
@@ -390,7 +408,5 @@ SPECIAL: dict[Any, Callable[..., Any]] = {
     World.longest_link: longest_link,
     World.reaction: reaction,
     World.table: table,
-    World.subpopulation: lambda t, kind, test: of_visible(
-        t, "subpopulation", kind, test, bool, HandleOf(Subpopulation, kind)
-    ),
+    World.subpopulation: subpopulation,
 }

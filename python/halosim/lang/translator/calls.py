@@ -16,8 +16,8 @@ from halosim.lang.fields import is_enum, is_record
 from halosim.lang.model import Model
 from halosim.lang.records import Record
 from halosim.lang.translator import (
-    attributes,
     bindings,
+    constants,
     expressions,
     functions,
     libraries,
@@ -92,10 +92,10 @@ def superclass(t: Context) -> Super:
     owner = closure.outer.get("__class__") if isinstance(closure.outer, dict) else None
     first = [*closure.node.args.posonlyargs, *closure.node.args.args][:1]
     receiver = t.frame.names.get(first[0].arg) if first else None
-    if owner is None or not isinstance(receiver, (Other, Place, Receiver)):
+    classes: Any = receiver.kinds if isinstance(receiver, Other) else [getattr(receiver, "type", None)]
+    if owner is None or not isinstance(receiver, (Other, Place, Receiver)) or len(classes) > 1:
         t.refuse("super() works only directly in a method: name the base class, as in Cell.step(self)")
-    bases = (receiver.kinds[0] if isinstance(receiver, Other) else receiver.type).__mro__
-    return Super(receiver, bases[bases.index(owner) + 1 :])
+    return Super(receiver, classes[0], owner)
 
 
 def closure_of(t: Context, function: Any) -> Closure:
@@ -122,7 +122,7 @@ def closure_of(t: Context, function: Any) -> Closure:
         zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ()))
     )
     defaults = {
-        name: attributes.frozen(t, x) for name, x in {**defaults, **(function.__kwdefaults__ or {})}.items()
+        name: constants.frozen(x) for name, x in {**defaults, **(function.__kwdefaults__ or {})}.items()
     }
     return Closure(node, file, function.__globals__, cells, defaults)
 

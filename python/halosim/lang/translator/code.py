@@ -5,6 +5,7 @@ Every operation is a statement of its own, so the order of draws never depends o
 
 from __future__ import annotations
 
+import enum
 import re
 from collections import Counter
 from collections.abc import Iterator
@@ -69,6 +70,14 @@ class Assign(Statement):
         return self.value if LOCAL.fullmatch(self.target) else f"{self.target} {self.value}"
 
 
+class InRates(enum.Enum):
+    """What a check does in the `rates` of `integrate`."""
+
+    fails = enum.auto()
+    gives_nan = enum.auto()  # Python's arithmetic has no result, as for a division by zero
+    passes = enum.auto()  # NumPy's has one
+
+
 @dataclass(eq=False)
 class Check(Statement):
     """Fails the run if the condition holds. With no message it only takes the agent off the lanes."""
@@ -76,7 +85,7 @@ class Check(Statement):
     condition: str
     varies: bool
     message: str | None
-    is_undefined: bool = False  # the arithmetic has no result, as for a division by zero
+    in_rates: InRates = InRates.fails
     instead: str = ""  # what to do in place of failing
 
     def reads(self) -> str:

@@ -5,16 +5,17 @@ from __future__ import annotations
 import ast
 import enum
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NoReturn, TypeVar
 
 from halosim.lang.fields import Id, ModelError
 from halosim.lang.model import Model
 from halosim.lang.numbers import f32
 from halosim.lang.translator import cpp
-from halosim.lang.translator.code import Body, Check, Group, Let, Line, Statement
+from halosim.lang.translator.code import Block, Body, Check, Group, InRates, Let, Line, Statement
 from halosim.lang.translator.replacements import Replacements
 from halosim.lang.translator.sources import Sources
 from halosim.lang.translator.values import (
@@ -22,16 +23,24 @@ from halosim.lang.translator.values import (
     Closure,
     Dictionary,
     Dynamic,
+    List,
+    Numpy,
     Other,
     Place,
     Unusable,
     Value,
     describe,
     holding,
+    numpy_type_of,
 )
 
 S = TypeVar("S", bound=Statement)
 Names = dict[str, Any]
+MOST_STATEMENTS = 20_000  # from one line of Python. A compiler takes minutes over as many
+TOO_LONG = (
+    "this is written out once for each item, and there are too many: loop over range(len(items)) and index a "
+    "list of numbers, or make it a table"
+)
 
 
 class Phase(enum.Enum):
@@ -87,17 +96,19 @@ def stored_names(node: ast.AST) -> set[str]:
 
 
 class Context:
-    def __init__(self, model: type[Model]) -> None:
+    def __init__(self, model: type[Model], mixed_members: set[str]) -> None:
         self.model, self.sources, self.names = model, Sources(), cpp.Names(tuple(model.kinds))
         self.members: dict[str, Any] = {}  # the model's attributes: places, or tuples of them
         self.member_types: dict[str, Any] = {}  # the C++ members that those are, by identifier
         self.assigned: frozenset[str] = frozenset()  # the attributes that have a value on every path to here
         self.messages: set[type] = set()
         self.constants: dict[tuple[str, str], str] = {}  # further members, by their C++ types and values
+        self.tables: dict[str, str] = {}  # the names of arrays of constants, by their C++
+        self.emitted: Counter[Line] = Counter()  # how many statements each line has made in this function
         self.headers: set[str] = set()  # of the libraries that are used
         self.notes: dict[str, None] = {}  # for the user, in order
-        self.has_numpy = False
-        self.unlike_numpy = ""  # where the first arithmetic is that NumPy's numbers would do otherwise
+        self.mixed_members = set(mixed_members)  # the attributes that hold both NumPy's numbers and Python's
+        self.inboxes: dict[type, str] = {}  # the classes of message that are read, each with a traceback
         self.phase = Phase.setup
         self.kind: Any = None  # whose rule this is
         self.frames: list[Frame] = []
@@ -131,6 +142,9 @@ class Context:
 
     def emit(self, statement: S, group: Group | None = None) -> S:
         statement.line = self.line()
+        self.emitted[statement.line] += not isinstance(statement, (Block, Group))
+        if self.emitted[statement.line] > MOST_STATEMENTS:
+            self.refuse(TOO_LONG)
         (self.body if group is None else group.body).append(statement)
         return statement
 
@@ -166,7 +180,7 @@ class Context:
             self.refuse("this value was made in a branch or a loop that has ended: pass it as an argument")
         if isinstance(value, Place):
             self.replacements.use(value)
-        return tuple(map(self.usable, value)) if type(value) is tuple else value
+        return type(value)(map(self.usable, value)) if type(value) in (tuple, List) else value
 
     def let(
         self,
@@ -190,18 +204,18 @@ class Context:
         self.emit(Let(result.code, declared, code, on_lanes, effect, throws, partial))
         return result
 
-    def check(self, condition: Any, error: str | None, is_undefined: bool = False) -> None:
+    def check(self, condition: Any, error: str | None, in_rates: InRates = InRates.fails) -> None:
         """The run fails if the condition holds. With no error, the agent only leaves the lanes."""
         if condition is not False:
             condition = self.lift(condition)
-            self.emit(
-                Check(condition.code, condition.varies, error and f"{self.line()}: {error}", is_undefined)
-            )
+            self.emit(Check(condition.code, condition.varies, error and f"{self.line()}: {error}", in_rates))
 
     def lift(self, value: Any) -> Value:
         """As a Value."""
         if isinstance(value, Value):
             return value
+        if numpy_type_of(value):
+            return replace(self.lift(value.item()), numpy=Numpy.yes)
         if isinstance(value, bool):
             return Value(str(value).lower(), bool)
         if isinstance(value, int):

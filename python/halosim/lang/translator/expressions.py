@@ -19,6 +19,7 @@ from halosim.lang.translator import (
     functions,
     integers,
     loops,
+    numpy_numbers,
     paths,
     places,
     reductions,
@@ -32,14 +33,20 @@ from halosim.lang.translator.values import (
     Choice,
     Closure,
     Dictionary,
+    List,
     Maybe,
     Method,
     Neighbours,
+    Numpy,
     Other,
     Place,
     Rows,
+    Unusable,
+    Value,
     describe,
     is_static,
+    numpy_of,
+    pythons,
     type_of,
 )
 
@@ -67,7 +74,8 @@ def pending(t: Context, node: ast.expr) -> Any:
     """Its value, which may be Pending."""
     if type(node) not in EXPRESSIONS:
         t.refuse(ADVICE.get(type(node), "a model cannot use this expression: write it with loops and fields"))
-    return EXPRESSIONS[type(node)](t, node)
+    result = EXPRESSIONS[type(node)](t, node)
+    return t.refuse(result.reason) if isinstance(result, Unusable) else result
 
 
 def value(t: Context, node: ast.expr) -> Any:
@@ -102,7 +110,7 @@ def short_circuit(t: Context, node: ast.BoolOp, evaluate: Callable[..., Any] = v
         t,
         holds if is_and else arithmetic.negation(t, holds),
         lambda: short_circuit(t, node, evaluate, first + 1),
-        lambda: (not is_and) if type_of(left) is bool else left,
+        lambda: (not is_and) if type_of(left) is bool and not numpy_of(left) else left,
     )
 
 
@@ -114,7 +122,8 @@ def unary(t: Context, node: ast.UnaryOp) -> Any:
     if isinstance(node.op, ast.Not):
         return arithmetic.negation(t, condition(t, node.operand))
     operand = arithmetic.definite(t, pending(t, node.operand))
-    arithmetic.note_sum_of_bools(t, operand)
+    if type_of(operand) is bool and numpy_of(operand):
+        t.refuse(integers.NUMPYS_BOOL)
     if isinstance(node.op, ast.USub):
         return arithmetic.minus(t, operand)
     if type_of(operand) not in ((int,) if isinstance(node.op, ast.Invert) else NUMBERS):
@@ -133,9 +142,22 @@ def is_identical(t: Context, a: Any, b: Any) -> Any:
     t.refuse("`is` can test only for None, or for a member of the same IntEnum: use ==")
 
 
+def is_in_range(t: Context, item: Value, items: range) -> Any:
+    low, high = sorted((items[0], items[-1]))
+    rest = integers.settled(t, arithmetic.binary(t, "%", item, abs(items.step)))
+    found = arithmetic.compare(t, "==", rest, low % abs(items.step))
+    for sign, end in ((">=", low), ("<=", high)):
+        found = arithmetic.binary(t, "&", found, arithmetic.compare(t, sign, item, end))
+    return found
+
+
 def is_among(t: Context, item: Any, items: Any) -> Any:
     if isinstance(items, Dictionary):
         return arithmetic.compare(t, "!=", containers.number_of(t, items, item), 0)
+    if isinstance(items, range) and items[loops.MOST_UNROLLED :] and type_of(item) in (int, bool):
+        return is_in_range(t, arithmetic.to_int(t, item), items)
+    if isinstance(items, Array) and type_of(item) not in (bool, int, float):
+        t.refuse(f"NumPy would not compare {describe(item)} as Python does: make the array a tuple")
     found = False
     for each in loops.unpacked(t, items):
         # Python takes a NaN to be in a list that has the very same object.
@@ -154,13 +176,20 @@ def comparison(t: Context, node: ast.Compare, left: Any = None, first: int = 0) 
         result = is_among(t, left, right)
     else:
         result = arithmetic.compare(t, sign_of(t, operator), left, right)
+        result = numpy_numbers.marked(
+            t, result, Numpy.maybe if numpy_of(left) or numpy_of(right) else Numpy.no
+        )
     result = arithmetic.negation(t, result) if isinstance(operator, (ast.IsNot, ast.NotIn)) else result
     if first + 1 == len(node.ops):
         return result
-    return paths.branch(t, result, lambda: comparison(t, node, right, first + 1), lambda: False)
+    false = numpy_numbers.marked(t, False, numpy_of(result))
+    return paths.branch(
+        t, arithmetic.truth(t, result), lambda: comparison(t, node, right, first + 1), lambda: false
+    )
 
 
 def name(t: Context, node: ast.Name) -> Any:
+    attributes.refuse_private(t, node.id)
     frame = t.frame
     while isinstance(frame, Frame):
         if node.id in frame.locals and frame.has_many_ends:
@@ -174,7 +203,7 @@ def name(t: Context, node: ast.Name) -> Any:
         frame = frame.closure.outer
     for names in (frame, t.frame.closure.globals, vars(builtins)):
         if node.id in names:
-            return attributes.frozen(t, names[node.id])
+            return attributes.constant(t, names[node.id])
     t.refuse(f"NameError: `{node.id}` is not defined")
 
 
@@ -190,7 +219,7 @@ def text(t: Context, node: ast.JoinedStr) -> str:
             each.conversion == -1 and not each.format_spec
         )
         parts.append(value(t, each.value if isinstance(each, ast.FormattedValue) else each))
-        if not is_plain or type(parts[-1]) not in (str, int):
+        if not is_plain or type(pythons(parts[-1])) not in (str, int):
             t.refuse("an f-string can hold only texts and ints that are constants, with no format")
     return "".join(map(str, parts))
 
@@ -261,11 +290,13 @@ def indexed(t: Context, owner: Any, index: Any) -> Any:
         return Other((owner.kind,), found.code, scope=t.body)
     if not isinstance(owner, (tuple, range)) and type_of(owner) not in VECTORS:
         t.refuse(f"{describe(owner)} has no items that a model can index: use a tuple")
-    return containers.item(t, tuple(attributes.frozen(t, each) for each in loops.unpacked(t, owner)), index)
+    return containers.item(t, loops.unpacked(t, owner), index)
 
 
 def discard(t: Context, node: ast.expr) -> None:
     """Evaluates it only for what it does."""
+    if isinstance(node, ast.Constant):  # a docstring, or `...`
+        return
     if isinstance(node, ast.Call):
         call(t, node, is_discarded=True)
     elif isinstance(node, (ast.JoinedStr, ast.FormattedValue)):
@@ -308,7 +339,7 @@ EXPRESSIONS: dict[type, Callable[[Context, Any], Any]] = {
     ast.BoolOp: short_circuit,
     ast.Call: call,
     ast.Compare: comparison,
-    ast.Constant: lambda t, node: node.value,
+    ast.Constant: lambda t, node: attributes.constant(t, node.value),
     ast.Dict: lambda t, node: containers.written_out(t, node),
     ast.DictComp: lambda t, node: containers.comprehended(t, node),
     ast.IfExp: lambda t, node: paths.branch(
@@ -316,8 +347,8 @@ EXPRESSIONS: dict[type, Callable[[Context, Any], Any]] = {
     ),
     ast.JoinedStr: text,
     ast.Lambda: lambda_,
-    ast.List: lambda t, node: spread(t, node.elts),
-    ast.ListComp: lambda t, node: each_of(t, node, lambda: value(t, node.elt)),
+    ast.List: lambda t, node: List(spread(t, node.elts)),
+    ast.ListComp: lambda t, node: List(each_of(t, node, lambda: value(t, node.elt))),
     ast.Name: name,
     ast.NamedExpr: walrus,
     ast.Subscript: subscript,

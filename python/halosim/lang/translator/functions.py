@@ -13,6 +13,7 @@ from halosim.lang import maths, numbers
 from halosim.lang.fields import I32, U64, Id
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.translator import arithmetic, containers, integers, loops, paths, places
+from halosim.lang.translator.code import InRates
 from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.cpp import quoted
 from halosim.lang.translator.values import (
@@ -26,6 +27,9 @@ from halosim.lang.translator.values import (
     describe,
     holding,
     is_static,
+    numpy_of,
+    numpy_of_one_of,
+    pythons,
     type_of,
 )
 from halosim.lang.triggers import Trigger, at_step
@@ -61,20 +65,31 @@ def absolute(t: Context, x: Any, /) -> Any:
         )
         return replace(size, low=max(size.low, 0))
     number = arithmetic.real(t, x, f32 if type_of(x) is f32 else float)
-    return t.let(f"fn::abs({number.code})", number.type, number, may_be_int=x.may_be_int)
+    return t.let(f"fn::abs({number.code})", number.type, number, may_be_int=x.may_be_int, numpy=x.numpy)
 
 
 def root(t: Context, x: Any, /, keeps_f32: bool = False) -> Value:
     number = arithmetic.real(t, x, f32 if keeps_f32 and type_of(x) is f32 else float)
-    t.check(arithmetic.compare(t, "<", number, 0.0), "ValueError: the square root of a negative number", True)
+    t.check(
+        arithmetic.compare(t, "<", number, 0.0),
+        "ValueError: the square root of a negative number",
+        InRates.gives_nan,
+    )
     return t.let(f"fn::sqrt({number.code})", number.type, number)
 
 
 def extreme_of_two(t: Context, name: str, a: Any, b: Any) -> Any:
     if type_of(a) is type_of(b) and type_of(a) in (float, f32):
         x, y = t.lift(a), t.lift(b)
-        return t.let(f"fn::{name}({x.code}, {y.code})", x.type, x, y, may_be_int=x.may_be_int or y.may_be_int)
-    if type_of(a) is type_of(b) is int:
+        return t.let(
+            f"fn::{name}({x.code}, {y.code})",
+            x.type,
+            x,
+            y,
+            may_be_int=x.may_be_int or y.may_be_int,
+            numpy=numpy_of_one_of((a, b)),
+        )
+    if type_of(a) is type_of(b) is int and not (numpy_of(a) or numpy_of(b)):
         x, y, pick = t.lift(a), t.lift(b), min if name == "min" else max
         if whole := holding(min(x.low, y.low), max(x.high, y.high)):
             facts: dict[str, Any] = {"low": pick(x.low, y.low), "high": pick(x.high, y.high), "whole": whole}
@@ -103,7 +118,7 @@ def count(t: Context, items: Any, /) -> Any:
 
 
 def range_(t: Context, first: Any, second: Any = None, stride: Any = 1, /) -> Range:
-    if type(stride) is not int or stride == 0:
+    if type(stride := pythons(stride)) is not int or stride == 0:
         t.refuse("the step of a range must be a constant other than 0: use `while`")
     start, stop = (integers.integer(t, each) for each in ((0, first) if second is None else (first, second)))
     return Range(start, stop, stride, t.body)
@@ -217,7 +232,7 @@ def zipped(t: Context, /, *lists: Any) -> loops.Readers:
 
 
 def enumerated(t: Context, items: Any, start: Any = 0, /) -> loops.Readers:
-    if type(start) is not int:
+    if type(start := pythons(start)) is not int:
         t.refuse("enumerate() can start only from a constant: add the start to its count")
     return zipped(t, range(start, start + len(loops.readers(t, items))), items)
 

@@ -20,22 +20,25 @@ COMPARISONS: dict[str, Callable[[Any, Any], Any]] = {
     "==": operator.eq,
     "!=": operator.ne,
 }
-
-
-def noted(t: Context, value: Any) -> Any:
-    """NumPy's ints end at 2**63."""
-    size = value.high if isinstance(value, Value) else abs(value) if type(value) is int else 0
-    if size > I64.high:
-        t.unlike_numpy = t.unlike_numpy or t.traceback()
-    return value
+NUMPYS_BOOL = "this may be a bool of NumPy's, which is no int: write int(x) for it, or bool(x)"
+NUMPYS_INT = "this meets a number of NumPy's, and its ints end at 2**63: convert that with int() or .tolist()"
 
 
 def settled(t: Context, value: Any) -> Any:
-    return noted(t, exact(t, value)) if isinstance(value, Pending) else value
+    if not isinstance(value, Pending):
+        return value
+    result = exact(t, value)
+    return replace(in_int64(t, result), numpy=value.numpy) if value.numpy else result
+
+
+def in_int64(t: Context, value: Any) -> Value:
+    return within(t, value, I64.low, I64.high, f"OverflowError: {NUMPYS_INT}")
 
 
 def integer(t: Context, value: Any) -> Value:
     lifted = t.lift(settled(t, value))
+    if lifted.type is bool and lifted.numpy:
+        t.refuse(NUMPYS_BOOL)
     if lifted.type is bool:
         return t.let(f"fn::convert<int32_t>({lifted.code})", int, lifted, low=0, high=1)
     if lifted.type is not int:

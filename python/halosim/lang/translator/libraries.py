@@ -13,8 +13,8 @@ from halosim.lang.agent import Agent
 from halosim.lang.binding import CPP_NAMES, LIBRARY, hints_of, owner_of
 from halosim.lang.fields import I32, I64, fields_of, is_record
 from halosim.lang.model import Plot
-from halosim.lang.translator import arithmetic, attributes, bindings, calls, loops, places
-from halosim.lang.translator.code import Assign, Check, Declare, walk
+from halosim.lang.translator import arithmetic, bindings, calls, constants, loops, places
+from halosim.lang.translator.code import Assign, Check, Declare, InRates, walk
 from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.values import Other, Place, Receiver, Value, is_static
 from halosim.lang.world import World
@@ -39,7 +39,11 @@ def initialiser(t: Context, cls: type, given: dict[str, Any]) -> str:
 def new_settings(t: Context, cls: type, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
     given = bindings.bound_to(t, cls, arguments, keywords).arguments
     code = initialiser(t, cls, given)
-    return cls(**given) if is_static(tuple(given.values())) else t.let(code, cls, lanes=False, varies=True)
+    return (
+        arithmetic.by_cpython(t, cls, **given)
+        if is_static(tuple(given.values()))
+        else t.let(code, cls, lanes=False, varies=True)
+    )
 
 
 def settings(t: Context, value: Any) -> Value:
@@ -50,7 +54,7 @@ def settings(t: Context, value: Any) -> Value:
     code = initialiser(
         t,
         cls,
-        {x.name: attributes.frozen(t, getattr(value, x.name)) for x in dataclasses.fields(cls) if x.repr},
+        {x.name: constants.frozen(getattr(value, x.name)) for x in dataclasses.fields(cls) if x.repr},
     )
     name = t.constants.setdefault((CPP_NAMES[cls], code), f"constant{len(t.constants)}")
     return Value(f"this->{name}", cls)
@@ -113,7 +117,7 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
         name: x for name, x in bound.arguments.items() if x is not None or defaults[name].default is not None
     }
     kinds = [x for name, x in given.items() if (typing.get_origin(hints[name]) or hints[name]) is type]
-    template = f"<{', '.join(bindings.listed(t, kind) for kind in kinds)}>" if kinds else ""
+    template = f"<{', '.join(bindings.searched(t, kind) for kind in kinds)}>" if kinds else ""
     codes, has_effect = list[str](), bool(entry.changes)
     for name, value in given.items():
         hint = bindings.option_for(value, hints[name])
@@ -193,8 +197,9 @@ def integrate(
     given = tuple(Value(f"{at}[{index}]", float, True) for index in range(count))
     made = calls.local_function(t, rates, f"[[maybe_unused]] const {type_}& {at}", (given,), as_state)
     calls.refuse_effects(t, made)
-    for check in (each for each in walk(made.body) if isinstance(each, Check) and each.is_undefined):
-        check.instead = f"return py::no_rates<{count}>();"
+    instead = {InRates.gives_nan: f"return py::no_rates<{count}>();", InRates.passes: "{}"}
+    for check in (each for each in walk(made.body) if isinstance(each, Check)):
+        check.instead = instead.get(check.in_rates, "")
     t.headers.add("ode")
     tolerance = f"halo::Tolerance{{{reals((relative, absolute))}}}"
     code = f"halo::integrate({state.code}, {reals([duration])}, {made.name}, {limits}{tolerance})"

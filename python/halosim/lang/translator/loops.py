@@ -8,9 +8,9 @@ from typing import Any, Callable
 
 from halosim.lang.fields import I64, U64, Id, ListOf, is_enum
 from halosim.lang.model import Site
-from halosim.lang.translator import containers, integers, paths, places
+from halosim.lang.translator import constants, containers, integers, paths, places
 from halosim.lang.translator.code import Group, Loop
-from halosim.lang.translator.context import Context, Target
+from halosim.lang.translator.context import MOST_STATEMENTS, TOO_LONG, Context, Target
 from halosim.lang.translator.values import (
     UNSET,
     VECTORS,
@@ -20,6 +20,7 @@ from halosim.lang.translator.values import (
     Inbox,
     Maybe,
     Neighbours,
+    Numpy,
     Other,
     Place,
     Range,
@@ -28,6 +29,7 @@ from halosim.lang.translator.values import (
     Value,
     describe,
     is_static,
+    numpy_of,
     type_of,
 )
 
@@ -58,8 +60,12 @@ def readers(t: Context, items: Any) -> Sequence[Reader]:
         count = items.type.size
     elif isinstance(items, Value) and items.type in VECTORS:
         count = 3
+    elif isinstance(items, range) and items[MOST_STATEMENTS:]:
+        t.refuse(TOO_LONG)
+    elif type_of(items) is tuple:
+        count = len(known := items)
     elif isinstance(items, (tuple, range, *VECTORS)) or is_enum(items):
-        count = len(known := tuple(items))
+        count = len(known := constants.frozen(tuple(items)))
     elif isinstance(items, (Array, Dictionary)):
         count = len(known := items.items if isinstance(items, Array) else tuple(items.entries))
     else:
@@ -176,13 +182,15 @@ def fits(t: Context, variable: Any, value: Any) -> bool:
         return value is None or (isinstance(value, Other) and value.kinds == variable.kinds)
     if isinstance(variable, Maybe):
         return value is None or fits(t, variable.value, value.value if isinstance(value, Maybe) else value)
+    if variable.numpy not in (Numpy.maybe, numpy_of(value)):
+        return False
     if variable.type is int and type_of(value) is int:
         whole = t.lift(value)
         return bool(
             variable.low <= whole.low and whole.high <= variable.high and variable.tag in (None, whole.tag)
         )
     if variable.may_be_int and type_of(value) is int:
-        return is_static(value) and abs(value) < 2**32
+        return is_static(value) and abs(int(value)) < 2**32
     return type_of(value) is variable.type and variable.may_be_int >= getattr(value, "may_be_int", False)
 
 

@@ -4,13 +4,22 @@ from __future__ import annotations
 
 import re
 import sys
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import ModelError, Whole, fields_of, is_enum, read_classes_anew, refuse_class
+from halosim.lang.fields import (
+    ModelError,
+    Whole,
+    fields_of,
+    is_enum,
+    missed_by_search,
+    read_classes_anew,
+    refuse_class,
+)
 from halosim.lang.images import Image
 from halosim.lang.model import Model, Plot, Table, parameters_of
 from halosim.lang.translator import attributes, calls, lanes_form, structs
@@ -22,6 +31,7 @@ from halosim.lang.translator.values import Place, Receiver, Rows
 from halosim.lang.world import World
 
 RECURSION_LIMIT = 10_000  # each level of the user's nesting takes some tens of the translator's
+ONE_AT_A_TIME = threading.RLock()  # so that the limit which is put back is the user's
 
 
 @dataclass(frozen=True)
@@ -46,19 +56,17 @@ def translate(model: type[Model]) -> Translation:
         refuse_class(model, "", "begin the name of the model's class with a capital letter")
     if callable(getattr(model, "step", None)):
         refuse_class(model, "step", "halo calls only the `step` of each agent: move this there, or rename it")
-    read_classes_anew()
-    limit = sys.getrecursionlimit()
-    sys.setrecursionlimit(max(limit, RECURSION_LIMIT))
-    try:
-        t = Context(model)
-        text = whole_file(t)
-    finally:
-        sys.setrecursionlimit(limit)
-    if t.has_numpy and t.unlike_numpy:
-        raise ModelError(
-            f"{t.unlike_numpy}the model has NumPy constants, which may reach this line. NumPy adds bools as "
-            "`or`, and its ints end at 2**63: write int(x) for a bool, or convert those with .tolist()"
-        )
+    with ONE_AT_A_TIME:
+        read_classes_anew()
+        limit = sys.getrecursionlimit()
+        sys.setrecursionlimit(max(limit, RECURSION_LIMIT))
+        try:
+            mixed_members: set[str] = set()
+            text = whole_file(t := Context(model, mixed_members))
+            while t.mixed_members != mixed_members:
+                text = whole_file(t := Context(model, mixed_members := t.mixed_members))
+        finally:
+            sys.setrecursionlimit(limit)
     files = {file: source.text for file, source in t.sources.files.items()}
     return Translation(model.__name__, text, files, messages_of(t), tuple(t.notes))
 
@@ -73,6 +81,7 @@ def translated(t: Context, phase: Phase, owner: Any, name: str, *arguments: Any)
         return body
     t.phase, t.records = phase, Group()
     body.append(t.records)
+    t.emitted.clear()
     with t.inside(body):
         try:
             calls.inline(t, calls.closure_of(t, function), arguments, {})
@@ -155,6 +164,9 @@ def whole_file(t: Context) -> str:
     kinds, messages = list(map(t.names.of, model.kinds)), messages_of(t)
     if len({each.__name__ for each in messages}) != len(messages):
         refuse_class(model, "", "give each of this model's classes of message a name of its own")
+    for read, traceback in t.inboxes.items():
+        if missed := missed_by_search(read, messages):
+            raise ModelError(traceback + missed)
     first = "".join(f"\n    world.message<{t.names.of(each)}>();" for each in messages)
     variables = [f"  {t.names.type(type_)} {name}{{}};" for name, type_ in t.member_types.items()]
     variables += [f"  {type_} {name} = {value};" for (type_, value), name in t.constants.items()]
@@ -180,6 +192,7 @@ def whole_file(t: Context) -> str:
             f"namespace model {{\n#undef {model.__name__}",
             *(f"struct {kind};" for kind in kinds),
             *defined.values(),
+            *(f"constexpr auto {name} = {table};" for table, name in t.tables.items()),
             f"struct {model.__name__} {{",
             "  double radius = 0;",
             *variables,

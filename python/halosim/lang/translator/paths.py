@@ -16,6 +16,7 @@ from halosim.lang.translator.values import (
     VECTORS,
     Array,
     Choice,
+    List,
     Maybe,
     Other,
     Place,
@@ -24,6 +25,7 @@ from halosim.lang.translator.values import (
     describe,
     holding,
     is_static,
+    numpy_of_one_of,
     type_of,
 )
 
@@ -49,7 +51,12 @@ def leave(t: Context, target: Target, result: Any = None) -> None:
 def is_same(a: Any, b: Any) -> bool:
     if isinstance(a, Place) and isinstance(b, Place):
         return a.code == b.code
-    return a is b or (type(a) is type(b) and type(a) in (*NUMBERS, *VECTORS, Id, str) and repr(a) == repr(b))
+    return a is b or (
+        type(a) is type(b)
+        and is_static(a)
+        and type_of(a) in (*NUMBERS, *VECTORS, Id, str)
+        and repr(a) == repr(b)
+    )
 
 
 def join(t: Context, edges: list[Edge], declarations: Group, only: Sequence[str] = ()) -> Names:
@@ -68,8 +75,9 @@ def joined(t: Context, name: str, values: Sequence[Any], edges: list[Edge], decl
     first = min(values, key=lambda each: getattr(each, "found_at", 0))  # of places, the oldest
     if all(is_same(first, each) for each in values) and t.is_in_scope(first):
         return first
-    if all(type(each) is tuple and len(each) == len(first) for each in values):
-        return tuple(joined(t, name, column, edges, declarations) for column in zip(*values))
+    if all(type_of(each) is tuple for each in values) and len(set(map(len, values))) == 1:
+        sort = List if List in map(type, values) else tuple
+        return sort(joined(t, name, column, edges, declarations) for column in zip(*values))
     variable = variable_for(t, name, values, declarations)
     for value, each in zip(values, edges):
         move(t, variable, value, each.moves)
@@ -113,7 +121,9 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
             f"{what} is {seen}, depending on the path. "
             f"That can only be one type of number, vector or id: {advice}"
         )
-    variable = Value("", types.pop(), True, may_be_int=may_be_int, scope=t.body)
+    variable = Value(
+        "", types.pop(), True, may_be_int=may_be_int, scope=t.body, numpy=numpy_of_one_of(values)
+    )
     if variable.type is int:
         variable.low, variable.high = min(lows), max(highs)
         if not (whole := holding(variable.low, variable.high)):

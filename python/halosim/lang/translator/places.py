@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import inspect
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
@@ -44,7 +45,7 @@ def field(t: Context, record: Place, name: str) -> Place:
 def index_in(t: Context, index: Any, size: int) -> Value:
     """From 0, even if it counts from the end."""
     index = arithmetic.definite(t, index)
-    if is_static(index) and type_of(index) is int and not -size <= index < size:
+    if is_static(index) and type_of(index) is int and not -size <= int(index) < size:
         t.refuse(f"IndexError: there are only {size} items")
     given = integers.within(t, index, -size, size - 1, "IndexError: index out of range")
     if given.low >= 0:
@@ -68,7 +69,12 @@ def load(t: Context, place: Place) -> Any:
     type_ = place.type
     if isinstance(type_, ListOf) or is_record(type_):
         return place
-    how: dict[str, Any] = {"lanes": place.on_lanes, "varies": place.varies, "partial": place.is_partial}
+    how: dict[str, Any] = {
+        "lanes": place.on_lanes,
+        "varies": place.varies,
+        "partial": place.is_partial,
+        "numpy": place.numpy,
+    }
     if isinstance(type_, Whole) or is_enum(type_):
         low, high, tag = (0, 255, type_) if is_enum(type_) else (type_.low, type_.high, None)
         code = f"fn::convert<{t.names.type(holding(low, high))}>({place.code})"
@@ -94,7 +100,7 @@ def converted(t: Context, value: Any, type_: Any) -> str:
     if is_enum(type_) and type_of(value) is int and t.lift(value).tag is type_:
         return f"fn::convert<{t.names.of(type_)}>({t.lift(value).code})"
     if type_ is Vec3 and isinstance(value, tuple) and len(value) == 3:
-        return vector(t, Vec3, value).code
+        return vector(t, Vec3, loops.unpacked(t, value)).code
     if type_of(value) != (Id if isinstance(type_, LinkTo) else type_):
         needed = (
             "an id"
@@ -148,6 +154,8 @@ def has_links(type_: Any) -> bool:
 
 def new_record(t: Context, type_: Any, values: tuple[Any, ...], named: dict[str, Any]) -> Place:
     fields, name = fields_of(type_), t.names.of(type_)
+    if inspect.isabstract(type_):
+        t.refuse(f"TypeError: {type_.__name__} is abstract: define {min(type_.__abstractmethods__)} in it")
     if len(values) > len(fields) or set(list(fields)[: len(values)]) & set(named):
         t.refuse(f"{type_.__name__}() takes each of these at most once: {', '.join(fields)}")
     on_lanes = not issubclass(type_, (Agent, Message)) and not has_links(type_) and type_ not in CPP_NAMES

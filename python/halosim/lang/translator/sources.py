@@ -4,12 +4,12 @@ from __future__ import annotations
 import __future__
 
 import ast
+import contextlib
 import functools
 import linecache
 import operator
 import os
 import types
-import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -25,6 +25,7 @@ class Source:
     label: str  # the same wherever the file lies, so that the C++ is
     text: str
     tree: ast.Module
+    names: dict[str, object] | None  # the globals of the module, if the text is from when that was loaded
 
 
 def codes_in(code: types.CodeType) -> Iterator[types.CodeType]:
@@ -39,8 +40,7 @@ def compiled(tree: ast.Module, flags: int) -> frozenset[types.CodeType]:
     """A notebook compiles a cell statement by statement, which can give other bytecode than a whole file."""
     codes: set[types.CodeType] = set()
     for part in (tree, *(ast.Module([each], []) for each in tree.body)):
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore")
+        with contextlib.suppress(SyntaxError):  # an edit may leave a text that only parses
             codes.update(codes_in(compile(part, "", "exec", flags | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True)))
     return frozenset(codes)
 
@@ -54,7 +54,7 @@ class Sources:
         self.files: dict[str, Source] = {}
         self.nodes: dict[tuple[str, types.CodeType], ast.FunctionDef | ast.Lambda] = {}
 
-    def add(self, file: str, text: str) -> Source:
+    def add(self, file: str, text: str, loaded: dict[str, object] | None = None) -> Source:
         if file not in self.files:
             try:
                 tree = ast.parse(text)
@@ -66,11 +66,11 @@ class Sources:
                 not os.path.isfile(file) and not os.path.basename(file).removesuffix(".py").isidentifier()
             )
             label = f"<cell of {next(names, 'constants')}>" if is_cell else os.path.basename(file)
-            self.files[file] = Source(label, text, tree)
+            self.files[file] = Source(label, text, tree, loaded)
         return self.files[file]
 
     def add_class(self, origin: Origin) -> None:
-        self.add(origin.file, origin.text)
+        self.add(origin.file, origin.text, origin.names)
 
     def label(self, file: str) -> str:
         return self.files[file].label
@@ -95,7 +95,13 @@ class Sources:
             raise LookupError(
                 f"the text of `{code.co_name}` is not kept: define it in a file or a plain cell"
             )
-        if code not in compiled(source.tree, code.co_flags & FUTURES):
+        # pytest gives each `assert` other code, so only a text that was kept as the file was loaded will do.
+        if any("@pytest_ar" in each.co_names for each in codes_in(code)):
+            if source.names is not names:
+                raise LookupError(
+                    f"pytest has rewritten an `assert` in `{code.co_name}`: use `if` and `raise`"
+                )
+        elif code not in compiled(source.tree, code.co_flags & FUTURES):
             raise LookupError(f"{file} has been edited since Python loaded `{code.co_name}`: load it again")
         nodes = [
             node

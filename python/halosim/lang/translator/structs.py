@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from typing import Any
+from abc import ABC
+from typing import Any, Generic
 
 from halosim.lang.binding import CPP_NAMES
 from halosim.lang.fields import (
@@ -17,6 +18,7 @@ from halosim.lang.fields import (
     special_method_of,
 )
 from halosim.lang.records import stored
+from halosim.lang.translator.constants import flaw_of_class
 from halosim.lang.translator.context import Context
 
 YOURS_TO_DEFINE = ("step", "setup", "populate", "kinds", "on_lanes", "_origin")
@@ -28,11 +30,13 @@ def check_class(t: Context, cls: type[Declared]) -> None:
         return
     if any(base in CPP_NAMES for base in cls.__mro__):
         refuse_class(cls, "", "a class cannot derive from one of a library: make that a field of it")
+    if flaw := flaw_of_class(cls):
+        refuse_class(cls, "", flaw)
     if method := special_method_of(cls):
         refuse_class(cls, method, f"a model's class cannot have {method}: use defaults and plain methods")
     taken = {name for base in cls.__mro__ if base.__module__.startswith("halosim.") for name in vars(base)}
     for base in cls.__mro__[:-1]:
-        if not base.__module__.startswith("halosim."):
+        if not base.__module__.startswith("halosim.") and base not in (ABC, Generic):
             t.sources.add_class(getattr(base, "_origin", cls._origin))
             for name in vars(base):
                 if name in taken and not name.startswith("__") and name not in YOURS_TO_DEFINE:

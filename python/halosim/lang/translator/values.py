@@ -7,7 +7,9 @@ from __future__ import annotations
 
 import ast
 import enum
-from dataclasses import dataclass, field
+import sys
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
 from typing import Any, Callable
 
 from halosim.lang.fields import I32, I64, U32, U64, Id, ListOf, Whole
@@ -15,6 +17,18 @@ from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.translator.code import Body, Follow, Group
 
 NUMBERS, VECTORS = (bool, int, float, f32), (Vec3, Vec3f)
+
+
+class Numpy(enum.IntEnum):
+    """Whether a number is NumPy's under CPython: see numpy_numbers.py. A static one keeps its own type."""
+
+    no = 0
+    maybe = 1  # on some path
+    yes = 2
+
+
+class List(tuple[Any, ...]):
+    """A list that is no field. It cannot change, but unlike a tuple it is no key, and no pair of indices."""
 
 
 class Dynamic:
@@ -34,6 +48,7 @@ class Value(Dynamic):
     tag: Any = None  # an int's enum, or an id's LinkTo
     may_be_int: bool = False  # a float that on some path is a small int in Python, as is max(x, 0)
     scope: Body | None = None
+    numpy: Numpy = Numpy.no
 
 
 @dataclass(eq=False)
@@ -43,6 +58,7 @@ class Pending(Dynamic):
     sign: str
     a: Any
     b: Any
+    numpy: Numpy = Numpy.no
 
 
 @dataclass(eq=False)
@@ -61,6 +77,7 @@ class Place(Dynamic):
     path: tuple[Any, ...] = ()  # the variable, fields and indices that lead to it; None for any index
     found_at: int = 0  # see replacements.py
     scope: Body | None = None
+    numpy: Numpy = Numpy.no  # of a member of the model. A field converts what it is given
 
 
 @dataclass(eq=False)
@@ -160,7 +177,8 @@ class Method(Dynamic):
 @dataclass(eq=False)
 class Super(Dynamic):
     receiver: Any
-    bases: tuple[type, ...]  # those in which super() looks
+    cls: type  # the receiver's
+    after: type  # the one that has the method
 
 
 @dataclass(eq=False)
@@ -185,7 +203,47 @@ def is_static(value: Any) -> bool:
 def type_of(value: Any) -> Any:
     if isinstance(value, Value):
         return value.type
-    return int if isinstance(value, (Pending, enum.IntEnum)) else type(value)
+    if isinstance(value, (Pending, enum.IntEnum)):
+        return int
+    return tuple if type(value) is List else numpy_type_of(value) or type(value)
+
+
+def numpy_type_of(value: Any) -> type | None:
+    """Python's type for one of the three sorts of number that a model takes of NumPy."""
+    numpy = sys.modules.get("numpy")
+    return {numpy.bool_: bool, numpy.int64: int, numpy.float64: float}.get(type(value)) if numpy else None
+
+
+def numpy_of(value: Any) -> Numpy:
+    if isinstance(value, Maybe):
+        return value.value.numpy
+    return (
+        value.numpy
+        if isinstance(value, (Value, Pending))
+        else Numpy.yes
+        if numpy_type_of(value)
+        else Numpy.no
+    )
+
+
+def numpy_of_one_of(values: Iterable[Any]) -> Numpy:
+    found = set(map(numpy_of, values))
+    return found.pop() if len(found) == 1 else Numpy.maybe
+
+
+def pythons(value: Any) -> Any:
+    """What int(), float() or bool() makes of a number of that type. Anything else stays as it is."""
+    if isinstance(value, Value):
+        return replace(value, numpy=Numpy.no) if value.numpy else value
+    return value.item() if numpy_type_of(value) else value
+
+
+def is_key(value: Any, may_vary: bool = False) -> bool:
+    """Whether a dictionary can have it as a key, or if it `may_vary` can be asked for it."""
+    if isinstance(value, tuple):
+        return type(value) is not List and all(is_key(each, may_vary) for each in value)
+    is_plain = type_of(value) in (bool, int, float, str, type(None)) or isinstance(value, (enum.Enum, type))
+    return is_plain and (may_vary or is_static(value))
 
 
 def with_article(noun: str) -> str:
@@ -196,6 +254,8 @@ def describe(value: Any) -> str:
     """For messages."""
     if isinstance(value, (Place, Receiver)):
         return "a list" if isinstance(value.type, ListOf) else with_article(value.type.__name__)
+    if type(value) is List:
+        return "a list"
     words = {
         type(None): "None",
         str: "a text",
