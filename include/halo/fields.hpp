@@ -110,6 +110,7 @@ struct Field {
   uint32_t count = 1;
   bool vector = false;  ///< the scalars are x, y, z, x, y, z, ...
   bool visible = false;
+  bool is_closed = false;       ///< an enum of one byte that holds only its named values; it is not stored
   uint32_t visible_offset = 0;  ///< in the struct that neighbours read
   uint64_t link_kinds = 0;      ///< for a Link, a bit for each kind that it may lead to; it is not stored
   std::vector<std::string> value_names;  ///< of an enum, by value; empty for a value that has none

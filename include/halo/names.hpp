@@ -34,13 +34,14 @@ HALO_DETAIL_ONLY_IN_SETUP inline void rename_words(std::string& text, std::initi
 }  // namespace detail
 
 /// Gives kinds, messages, fields and the values of enums the names that results show. Call it at the end of
-/// `setup`.
+/// `setup`. As in Python, an enum then holds only its members, and an import may give it no other number.
 HALO_DETAIL_ONLY_IN_SETUP inline void rename(World& world, std::initializer_list<NewName> names) {
   for (std::vector<detail::Schema>* schemas : {&world.kinds, &world.messages, &world.event_tables}) {
     for (detail::Schema& schema : *schemas) {
       if (schemas != &world.event_tables) detail::rename_words(schema.name, names);
       for (detail::Field& field : schema.fields) {
         detail::rename_words(field.name, names);
+        field.is_closed = !field.value_names.empty() && field.scalar == detail::Scalar::u8;
         for (std::string& value : field.value_names) detail::rename_words(value, names);
       }
     }

@@ -8,12 +8,14 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
 import warnings
-from collections.abc import Iterator
-from typing import IO, Any
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import IO, Any, Callable
 
 from halosim.children import adopt
 from halosim.display import say
@@ -85,10 +87,12 @@ def pass_on(errors: str, show_prints: bool = True) -> None:
         say(line)
 
 
-def completed(*arguments: str, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
+def completed(
+    *arguments: str, env: dict[str, str] | None = None, stdin: int = subprocess.DEVNULL
+) -> subprocess.CompletedProcess[str]:
     return subprocess.run(
         [find_halo(), *arguments],
-        stdin=subprocess.DEVNULL,
+        stdin=stdin,
         capture_output=True,
         text=True,
         errors="replace",
@@ -96,9 +100,24 @@ def completed(*arguments: str, env: dict[str, str] | None = None) -> subprocess.
     )
 
 
-def verdict(*arguments: str) -> str:
+def completed_with_help(
+    arguments: Sequence[str], answer: Callable[[str], bytes]
+) -> subprocess.CompletedProcess[str]:
+    """The command may ask one question. This thread answers it, so that `pdb` and an interrupt work."""
+    ours, theirs = socket.socketpair()
+    with ThreadPoolExecutor(1) as pool, ours, ours.makefile(encoding="utf-8") as questions:
+        done = pool.submit(completed, *arguments, stdin=theirs.fileno())
+        done.add_done_callback(lambda _: theirs.close())
+        if question := questions.read():
+            with contextlib.suppress(BrokenPipeError):
+                ours.sendall(answer(question))
+            ours.shutdown(socket.SHUT_WR)
+        return done.result()
+
+
+def verdict(*arguments: str, answer: Callable[[str], bytes] | None = None) -> str:
     """Like `call`, for a command that prints its findings. If it fails, the error has those too."""
-    done = completed(*arguments)
+    done = completed_with_help(arguments, answer) if answer else completed(*arguments)
     pass_on(done.stderr, show_prints=False)
     if done.returncode != 0:
         raise failure(done.returncode, done.stdout + done.stderr)

@@ -49,12 +49,12 @@ def cache_folder() -> Path:
     return Path(os.environ.get("HALO_CACHE") or usual).absolute()
 
 
-def cached_source(name: str, text: bytes) -> str:
+def cached_source(file_name: str, text: bytes) -> str:
     """The same text has the same path, so that it is compiled once, and its runs are known again."""
     cache = cache_folder()
-    path = cache / "sources" / hashlib.sha256(text).hexdigest()[:16] / f"{name}.cpp"
+    path = cache / "sources" / hashlib.sha256(text).hexdigest()[:16] / file_name
     try:
-        if not path.exists():
+        if not path.exists() or path.read_bytes() != text:  # as after a power cut
             cache.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.parent.mkdir(parents=True, exist_ok=True)
             with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:

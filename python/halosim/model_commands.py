@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pandas as pd
 
 from halosim.command import call, events_of, verdict
+from halosim.lang import handover
 from halosim.options import ModelLike, PathLike, flags, model_argument
 from halosim.profiles import Profile
 from halosim.results import SavedStep
@@ -73,7 +76,17 @@ def describe(model: ModelLike, parameters: Parameters | None = None) -> str:
         return call("describe", model_argument(model), *setting_flags(parameters, keep)).rstrip()
 
 
+def under_cpython(model: Any, question: str) -> bytes:
+    try:
+        return handover.results_of(model, question)
+    except Exception as error:
+        return handover.complaint_about(error)
+
+
 def check(model: ModelLike, *, steps: int | None = None, parameters: Parameters | None = None) -> str:
     """Compares a small case on several layouts with the reference. Raises RunFailed if they differ."""
     with Scratch() as keep:
-        return verdict("check", model_argument(model), *flags(steps=steps), *setting_flags(parameters, keep))
+        arguments = [model_argument(model), *flags(steps=steps), *setting_flags(parameters, keep)]
+        return verdict(
+            "check", *arguments, answer=partial(under_cpython, model) if isinstance(model, type) else None
+        )

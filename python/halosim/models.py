@@ -46,7 +46,7 @@ class Model:
         return f"<halosim.Model {self.name}>"
 
     def __fspath__(self) -> str:
-        return cached_source(self.name, self._text)
+        return cached_source(f"{self.name}.cpp", self._text)
 
     def describe(self) -> str:
         """Compiles it, and lists its parameters, kinds, grids and observables."""

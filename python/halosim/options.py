@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import difflib
+import enum
 import os
 import sys
 import warnings
@@ -14,7 +15,7 @@ import numpy as np
 from halosim.errors import BadInput
 from halosim.installation import cached_source
 from halosim.lang import Model as PythonModel
-from halosim.lang import translate
+from halosim.lang.handover import translation_of
 from halosim.models import Model
 
 PathLike = Union[str, "os.PathLike[str]"]
@@ -56,6 +57,8 @@ class Options(TypedDict, total=False):
 def text_of(value: Any, name: str) -> str:
     if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
+    if isinstance(value, enum.IntEnum):  # str() of one differs between versions of Python
+        return text_of(value.value, name)
     if isinstance(value, np.floating):  # The shortest digits of a float32 are those of another double.
         return str(float(value))
     if isinstance(value, (int, float, str, np.number)):
@@ -116,10 +119,10 @@ def frames_flag(frames: Any) -> str:
 
 def model_argument(model: ModelLike) -> str:
     if isinstance(model, type) and issubclass(model, PythonModel):
-        translation = translate(model)
-        for note in translation.notes:
+        answer, notes = translation_of(model)
+        for note in notes:
             warnings.warn(note, stacklevel=2)
-        return cached_source(translation.name, translation.cpp.encode())
+        return cached_source(f"{model.__name__}.translation", answer)
     if not isinstance(model, (str, os.PathLike)):
         raise BadInput(
             f"model must be a shipped model's name, a file's path, a class or C++ source, not {model!r}"

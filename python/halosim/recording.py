@@ -25,13 +25,15 @@ NO_ID = "id_" + 32 * "0"
 def with_common_types(parts: list[AgentFrame]) -> list[AgentFrame]:
     """pandas would join whole numbers as floating-point ones, if a kind lacks them or has another type."""
     types: dict[str, Any] = {}
-    for name in {name for part in parts for name, type in part.dtypes.items() if type.kind in "iu"}:
+    for name in {name for part in parts for name, type in part.dtypes.items() if type.kind in "biu"}:
         own = [part.dtypes[name] for part in parts if name in part.columns]
-        common = np.result_type(*(type if type.kind in "iuf" else object for type in own))
-        if common.kind in "iu":
+        common = np.result_type(*(type if type.kind in "biuf" else object for type in own))
+        if common.kind in "biu":
             types[name] = common if len(own) == len(parts) else pd.array(np.empty(0, common)).dtype
         elif common.kind == "O" or any(type.kind in "iu" and type.itemsize == 8 for type in own):
             types[name] = object
+        elif any(type.kind == "b" for type in own):
+            types[name] = common
     return [part.astype({name: types[name] for name in types if name in part.columns}) for part in parts]
 
 

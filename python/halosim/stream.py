@@ -68,7 +68,7 @@ class AgentStream:
     def _read(self, kind: str, rows: int) -> Agents:
         arrays = {}
         for field in self._kinds[kind]:
-            dtype = np.dtype(field["dtype"].replace("b1", "u1"))  # A bool is 0 or 1, as in every file.
+            dtype = np.dtype(field["dtype"])
             shape = (rows, *field["shape"])
             size = dtype.itemsize * math.prod(shape)
             if len(data := self._stream.read(size)) != size:

@@ -1,23 +1,23 @@
-"""halo runs this for a model in Python: translate.py PACKAGE MODEL.py OUT [SEED STEPS NAME=VALUE...].
+"""halo runs this for a model in Python: translate.py PACKAGE MODEL.py FOLDER.
 
-PACKAGE is the folder of halo's own copy of halosim. OUT gets the path of the C++, and then the path and the
-text of each Python file, each followed by a zero byte. With a seed, CPython runs the model, and OUT gets
-the digest and the observed numbers of each state instead. Or it gets why the model is refused, or has failed.
+PACKAGE is the folder of halo's own copy of halosim. FOLDER gets the file `answer`: the translation or, if it
+has a `question`, the results under CPython. halosim/lang/handover.py describes both.
 """
 
 from __future__ import annotations
 
-import enum
+import ctypes
 import io
 import linecache
 import os
+import signal
 import sys
-import traceback
 import types
-from collections.abc import Iterator
 from importlib.util import decode_source
 from pathlib import Path
 from typing import Any
+
+PR_SET_PDEATHSIG = 1
 
 
 def provide_halosim(folder: str) -> None:
@@ -51,72 +51,54 @@ def model_in(file: Path) -> Any:
     return models.pop()
 
 
-def interpreted(model: Any, seed: str, steps: str, *settings: str) -> Iterator[bytes]:
-    from halosim.lang import interpret, translate
-    from halosim.lang.model import parameters_of
-    from halosim.lang.oracle.digest import digest
+def watch_files() -> dict[str, bool]:
+    """Gives the files that are opened from now on, each with whether it has only been read."""
+    opened: dict[str, bool] = {}
 
-    def value(name: str, text: str) -> Any:
-        if isinstance(declared[name].type, enum.EnumMeta):
-            return text
-        return text == "true" if text in ("true", "false") else type(declared[name].default)(float(text))
+    def hear(event: str, details: tuple[Any, ...]) -> None:
+        if event == "open" and isinstance(details[0], (bytes, str, os.PathLike)):
+            path = os.path.abspath(os.fsdecode(details[0]))
+            opened[path] = opened.get(path, True) and not details[2] & (os.O_RDWR | os.O_WRONLY)
 
-    declared, messages = parameters_of(model), translate(model).messages
-    given = dict(each.split("=", 1) for each in settings)
-    values = {name: value(name, text) for name, text in given.items() if not declared[name].is_data}
-    run = interpret(model, seed=int(seed), steps=0, parameters=values)
-    yield digest(run, messages).encode()
-    while run.steps < int(steps) and not run.has_ended:
-        run.step()
-        observed = [x if isinstance(x := series[-1], list) else [x] for series in run.observed.values()]
-        yield " ".join([digest(run, messages), *(repr(float(x)) for row in observed for x in row)]).encode()
+    sys.addaudithook(hear)
+    return opened
 
 
-def translated(model: Any) -> list[bytes]:
-    from halosim.installation import cached_source
-    from halosim.lang import translate
+def answer_for(file: str, question: Path) -> bytes:
+    from halosim.lang import ModelError, handover
 
-    result = translate(model)
-    for note in result.notes:
+    # The processes that the file starts inherit this.
+    if (mark := f"\n{os.path.realpath(file)}\n") in (loading := os.environ.get("HALO_TRANSLATING", "")):
+        raise ModelError('the file runs itself as it is loaded: put that under `if __name__ == "__main__":`')
+    os.environ["HALO_TRANSLATING"] = loading + mark
+    if question.exists():
+        return bytes(handover.results_of(model_in(Path(file)), question.read_text(encoding="utf-8")))
+    before, opened = set(sys.modules), watch_files()
+    model = model_in(Path(file))
+    read = [path for path, is_only_read in list(opened.items()) if is_only_read]
+    read += [handover.file_of(module) for name, module in list(sys.modules.items()) if name not in before]
+    answer, notes = handover.translation_of(model, read)
+    for note in notes:
         print(f"Note: {note}")
-    parts = [os.fsencode(cached_source(result.name, result.cpp.encode()))]
-    for path, text in result.files.items():
-        if path.endswith(".py"):
-            parts += os.fsencode(os.path.abspath(path)), as_on_disk(path, text)
-    return parts
+    return bytes(answer)
 
 
-def as_on_disk(path: str, text: str) -> bytes:
-    """With the file's own encoding and ends of lines, unless it has been edited meanwhile."""
-    held = Path(path).read_bytes() if os.path.isfile(path) else b""
-    return held if decode_source(held).rstrip("\n") == text.rstrip("\n") else text.encode()
-
-
-def main(package: str, model: str, out: str, *run: str) -> int:
+def main(package: str, model: str, folder: str) -> None:
+    out = Path(folder, "answer").absolute()
     if sys.version_info < (3, 9):  # noqa: UP036
-        Path(out).write_text("it needs Python 3.9 or later: set HALO_PYTHON to such a program")
-        return 1
+        out.write_text("it needs Python 3.9 or later: set HALO_PYTHON to such a program")
+        return
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     sys.dont_write_bytecode = True
     provide_halosim(package)
-    from halosim.errors import HaloError
+    from halosim.lang import handover
 
     try:
-        found = model_in(Path(model))
-        parts = interpreted(found, *run) if run else translated(found)
-        Path(out).write_bytes(b"".join(part + b"\0" for part in parts))
-        return 0
-    except HaloError as error:
-        problem = str(error)
+        answer = answer_for(model, out.with_name("question"))
     except (Exception, SystemExit) as error:
-        calls = [
-            each
-            for each in traceback.extract_tb(error.__traceback__)
-            if not each.filename.startswith((__file__, package))
-        ]
-        problem = "".join(traceback.format_list(calls) + traceback.format_exception_only(type(error), error))
-    Path(out).write_bytes(problem.rstrip().encode(errors="backslashreplace"))
-    return 1
+        answer = handover.complaint_about(error, __file__)
+    out.write_bytes(answer)
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    main(*sys.argv[1:])

@@ -102,6 +102,10 @@ class Enlistment {
  public:
   Enlistment() {
     ensure_signal_stack();
+    sigset_t own;  // Whatever started halo may have left the signal blocked.
+    sigemptyset(&own);
+    sigaddset(&own, SIGPROF);
+    pthread_sigmask(SIG_UNBLOCK, &own, nullptr);
     const std::scoped_lock lock(threads_.mutex);
     place_ = threads_.all.emplace(threads_.all.end());
     pthread_getcpuclockid(pthread_self(), &place_->clock);

@@ -50,6 +50,18 @@ std::optional<double> parse_number(std::string_view text) {
   return number;
 }
 
+/// By name or, as in an import, by value. pandas keeps only the values of an IntEnum's members.
+std::optional<double> parse_choice(const std::vector<std::string>& choices, std::string_view text) {
+  if (const std::optional<size_t> place = place_among(choices, text)) return static_cast<double>(*place);
+  const auto is_number = [](const std::string& name) {
+    return std::isfinite(parse_number(name).value_or(NAN));
+  };
+  const double value = std::ranges::any_of(choices, is_number) ? -1 : parse_number(text).value_or(-1);
+  const bool is_place =
+      value >= 0 && value < static_cast<double>(choices.size()) && value == std::floor(value);
+  return is_place ? std::optional(std::abs(value)) : std::nullopt;
+}
+
 std::optional<double> parse_value(const Parameter& parameter, std::string_view text) {
   if (parameter.type == Type::flag) {
     const std::string word = boost::to_lower_copy(std::string(text));
@@ -57,7 +69,7 @@ std::optional<double> parse_value(const Parameter& parameter, std::string_view t
     if (word == "false" || word == "off" || word == "0") return 0;
     return std::nullopt;
   }
-  if (parameter.type == Type::choice) return place_among(parameter.choices, text);
+  if (parameter.type == Type::choice) return parse_choice(parameter.choices, text);
   const std::optional<double> number = parse_number(text);
   if (!number || !(*number >= parameter.range.lowest && *number <= parameter.range.highest)) return {};
   if (parameter.type == Type::integer && *number != std::floor(*number)) return std::nullopt;
@@ -230,23 +242,47 @@ std::string value_text(const Parameter& parameter) {
   return fmt::format("{}", value);
 }
 
+namespace {
+
+/// To copy one of the model's own functions would write to its memory, which is read-only by now.
+Parameter listener_for(const Parameter& own, const std::function<void(double)>& hear) {
+  Parameter listener{
+      .name = own.name, .type = own.type, .range = own.range, .choices = own.choices, .assign = hear};
+  listener.clear_rows = listener.add_row = [] {};
+  for (const Parameter& column : own.columns) listener.columns.push_back(listener_for(column, hear));
+  return listener;
+}
+
+void decode(const Parameter& parameter, const std::string& text, const Datasets& datasets,
+            const std::function<void(double)>& hear) {
+  std::vector listener{listener_for(parameter, hear)};
+  Image image;
+  listener[0].image = &image;
+  const BoundDatasets bound = apply_settings({{parameter.name, text}}, listener, datasets);
+  if (parameter.type != Type::image) return;
+  const Image::Index voxels = image.voxels();
+  for (const int64_t count : voxels) hear(static_cast<double>(count));
+  for (int64_t at = 0; at < voxels[0] * voxels[1] * voxels[2]; ++at)
+    hear(image.voxel(at / voxels[2] / voxels[1], at / voxels[2] % voxels[1], at % voxels[2]));
+}
+
+}  // namespace
+
 std::optional<uint64_t> checksum_of_rows(const Parameter& table, const Datasets& datasets) {
   if (table.type != Type::table || !datasets.contains(table.dataset)) return std::nullopt;
   uint64_t sum = 0;
-  // To copy one of the model's own functions would write to its memory, which is read-only by now.
-  Parameter listener{.name = table.name, .type = table.type};
-  listener.clear_rows = listener.add_row = [] {};
-  for (const Parameter& own : table.columns) {
-    Parameter& column = listener.columns.emplace_back(
-        Parameter{.name = own.name, .type = own.type, .range = own.range, .choices = own.choices});
-    column.assign = [&sum](double value) {
-      const std::array both{sum, std::bit_cast<uint64_t>(value)};
-      sum = checksum(std::as_bytes(std::span(both)));
-    };
-  }
-  BoundDatasets unused;
-  assign_dataset(listener, table.dataset, datasets, unused);
+  decode(table, table.dataset, datasets, [&sum](double value) {
+    const std::array both{sum, std::bit_cast<uint64_t>(value)};
+    sum = checksum(std::as_bytes(std::span(both)));
+  });
   return sum;
+}
+
+std::vector<double> numbers_of(const Parameter& parameter, const std::string& text,
+                               const Datasets& datasets) {
+  std::vector<double> numbers;
+  decode(parameter, text, datasets, [&numbers](double value) { numbers.push_back(value); });
+  return numbers;
 }
 
 std::string allowed_text(const Parameter& parameter) {

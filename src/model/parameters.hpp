@@ -35,6 +35,11 @@ std::string value_text(const detail::Parameter& parameter);
 /// Of the rows that a table has been given, as the model reads them. Nothing for any other parameter.
 std::optional<uint64_t> checksum_of_rows(const detail::Parameter& table, const Datasets& datasets);
 
+/// What the setting `text` gives the parameter: one value; a table's cells, row by row; or an image's shape,
+/// and then its voxels. Throws BadInput, as `apply_settings` does.
+std::vector<double> numbers_of(const detail::Parameter& parameter, const std::string& text,
+                               const Datasets& datasets);
+
 /// What the parameter accepts, such as "a whole number from 6 to 4092".
 std::string allowed_text(const detail::Parameter& parameter);
 

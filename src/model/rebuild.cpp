@@ -66,6 +66,7 @@ std::string with_includes_in(const fs::path& root, const stored::Source& source,
 stored::Source unpack(const stored::Source& source, const fs::path& root, const ScratchFolder& scratch) {
   stored::Source copy = source;
   for (stored::File& file : *copy.mutable_files()) {
+    if (file.is_read_by_python()) continue;
     if (checksum(view_of(file.content())) != file.checksum() || file.path().find('\0') != std::string::npos)
       throw BadInput("a stored source is damaged");
     const fs::path place = place_in(root, file.path());

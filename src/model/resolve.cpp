@@ -40,9 +40,11 @@ BuiltModel resolve_plugin(const fs::path& file) {
 }
 
 BuiltModel resolve_python(const fs::path& file, const std::string& compiler) {
-  const Translation translation = translate_python(file);
+  const Translation translation = translation_of(file);
   BuiltModel built = resolve_sources({{translation.cpp, compiler}});
-  built.source.mutable_files()->Add(translation.python.begin(), translation.python.end());
+  built.source.mutable_files(0)->set_meaning(translation.meaning);
+  if (built.source.has_text_checksum()) built.source.set_text_checksum(translation.meaning);
+  built.source.mutable_files()->Add(translation.input.begin(), translation.input.end());
   return built;
 }
 
@@ -60,7 +62,7 @@ std::vector<std::string> shipped_models() {
 
 bool is_source(const fs::path& model) {
   return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx" ||
-         is_python(model);
+         is_python(model) || is_translation(model);
 }
 
 BuiltModel resolve_sources(const std::vector<SourceFile>& files) {
@@ -75,7 +77,7 @@ BuiltModel resolve_model(const std::string& model, const std::string& compiler) 
     return {installation().models / (model + ".so"), source_of_shipped(model)};
   if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
   try {
-    if (is_python(model)) return resolve_python(model, compiler);
+    if (is_python(model) || is_translation(model)) return resolve_python(model, compiler);
     return is_source(model) ? resolve_sources({{model, compiler}}) : resolve_plugin(model);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
-#include <array>
-#include <cstdio>
 #include <regex>
-#include <system_error>
 
 #include "base/error.hpp"
 #include "model/hints.hpp"
+#include "model/shell.hpp"
 
 namespace halo {
 namespace {
@@ -24,14 +22,8 @@ constexpr int command_not_found = 127;
 /// `before` is what the shell is given before the compiler's command.
 std::string run(const std::string& before, const std::string& compiler, const std::string& arguments,
                 const fs::path& source) {
-  FILE* pipe = popen(fmt::format("{}{} {} 2>&1", before, compiler, arguments).c_str(), "re");
-  if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start the compiler");
   std::string output;
-  std::array<char, 4096> buffer;
-  while (const size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe)) {
-    output.append(buffer.data(), count);
-  }
-  const int status = pclose(pipe);
+  const int status = run_in_shell(fmt::format("{}{} {} 2>&1", before, compiler, arguments), &output);
   if (status == 0) return output;
   if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
   if (WEXITSTATUS(status) == command_not_found) {

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 #include <vector>
 
 namespace halo {
@@ -28,6 +29,11 @@ class LineList {
     // This is the compiler's working folder (run_compiler.cpp), which a relative name in a #line gets.
     constexpr std::string_view working_folder = "/proc/self/cwd/";
     if (std::string_view(file).starts_with(working_folder)) file += working_folder.size();
+    // A translation's own lines, such as those of Python's arithmetic, mean nothing to the model's author.
+    const bool is_of_python =
+        std::string_view(file).ends_with(".py") || std::strstr(file, "<cell of ") != nullptr;
+    if (is_of_python && !std::exchange(has_python_, true)) lines_.clear();
+    if (has_python_ && !is_of_python) return;
     std::string line = fmt::format("{}:{}", file, number);
     if (lines_.size() < most_lines && std::ranges::count(lines_, line) == 0)
       lines_.push_back(std::move(line));
@@ -46,6 +52,7 @@ class LineList {
 
   std::vector<std::string> lines_;
   std::string outermost_header_;
+  bool has_python_ = false;
 };
 
 uint64_t number_in(Dwarf_Die& entry, unsigned name) {

@@ -164,11 +164,18 @@ bool is_of_halo(const fs::path& file) {
   return has_it("halo") || std::ranges::any_of(packaged_libraries, has_it);
 }
 
+bool is_input_of_translation(const stored::File& file) {
+  return file.is_read_by_python() || is_python(file.path());
+}
+
+bool is_same_code(const stored::File& one, const stored::File& other) {
+  return one.checksum() == other.checksum() || (one.has_meaning() && one.meaning() == other.meaning());
+}
+
 /// The packages of earlier releases listed their libraries' headers among a model's files.
 std::vector<stored::File> users_files(const stored::Source& source) {
   std::vector<stored::File> files(source.files().begin(), source.files().end());
-  // A translation has the text of its Python in it, and so stands for that, wherever it was loaded from.
-  std::erase_if(files, [](const stored::File& file) { return is_python(file.path()); });
+  std::erase_if(files, is_input_of_translation);
   for (const char* library : packaged_libraries) {
     const std::string folder = fmt::format("/include/{}/", library);
     std::erase_if(files,
@@ -284,7 +291,7 @@ stored::File file_at(const fs::path& path, ByteView content) {
 std::vector<std::string> edited_files(const stored::Source& source) {
   std::vector<std::string> edited;
   const auto look_at = [&](const stored::File& file) {
-    if (!fs::path(file.path()).is_absolute()) return;
+    if (!fs::path(file.path()).is_absolute() || file.has_meaning()) return;  // That is only in the cache.
     try {
       const bool has_other_size = file.has_content() && fs::file_size(file.path()) != file.content().size();
       if (has_other_size || checksum(read_file(file.path())) != file.checksum())
@@ -295,7 +302,7 @@ std::vector<std::string> edited_files(const stored::Source& source) {
   };
   std::ranges::for_each(users_files(source), look_at);
   for (const stored::File& file : source.files()) {
-    if (is_python(file.path())) look_at(file);
+    if (is_input_of_translation(file)) look_at(file);
   }
   look_at(source.given_plugin());
   return edited;
@@ -303,7 +310,9 @@ std::vector<std::string> edited_files(const stored::Source& source) {
 
 std::vector<uint64_t> checksums_of(const stored::Source& source) {
   std::vector<uint64_t> checksums;
-  std::ranges::transform(users_files(source), std::back_inserter(checksums), &stored::File::checksum);
+  std::ranges::transform(users_files(source), std::back_inserter(checksums), [](const stored::File& file) {
+    return file.has_meaning() ? file.meaning() : file.checksum();
+  });
   return checksums;
 }
 
@@ -325,7 +334,8 @@ std::vector<std::string> differences_between(const stored::Source& then, const s
   std::vector<std::string> differences;
   const auto name_of = [](const stored::File& file) { return fs::path(file.path()).filename().string(); };
   const auto lacks = [](const stored::Source& source, const stored::File& file) {
-    return std::ranges::count(source.files(), file.checksum(), &stored::File::checksum) == 0;
+    return std::ranges::none_of(source.files(),
+                                [&](const stored::File& own) { return is_same_code(own, file); });
   };
   for (const stored::File& file : users_files(now)) {
     if (lacks(then, file)) differences.push_back(name_of(file) + " differs");
@@ -335,7 +345,7 @@ std::vector<std::string> differences_between(const stored::Source& then, const s
   }
   if (then.units().empty() || now.units().empty()) return differences;  // Nothing more was recorded.
 
-  if (differences.empty() && checksums_of(then) != checksums_of(now))
+  if (differences.empty() && !std::ranges::equal(users_files(then), users_files(now), is_same_code))
     differences.emplace_back("its files are read in another order");
   const std::vector<std::string> before = options_of(then), after = options_of(now);
   for (const std::string& option : after) {

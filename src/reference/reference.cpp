@@ -126,7 +126,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
 
 RecordedRows Reference::take_recorded() {
   RecordedRows rows(plan_.get(), ledger_.step);
-  for (uint32_t number = 0; number < plan_->series.size(); ++number) {
+  for (uint32_t number = 0; plan_ && number < plan_->series.size(); ++number) {
     const RecordPlan::Series& series = plan_->series[number];
     if (series.every == 0 || ledger_.step % series.every != 0) continue;
     for (uint32_t kind = 0; kind < kinds_.size(); ++kind) {

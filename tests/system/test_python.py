@@ -138,7 +138,9 @@ def test_a_dataframe_has_what_the_csv_has(cortex, tmp_path):
     assert set(segments.columns) == set(text.columns) > {"x", "shaft.z", "spines.5", "daughters.1"}
     assert list(segments.columns[:4]) == ["id", "x", "y", "z"]
     for column, values in segments.items():
-        np.testing.assert_array_equal(values, text[column].astype(values.dtype), column)
+        np.testing.assert_array_equal(
+            values, text[column].astype(int if values.dtype == bool else values.dtype), column
+        )
 
 
 def test_a_dataframe_gives_whole_vectors_and_follows_links(cortex):

@@ -75,7 +75,13 @@ def test_a_state_comes_back_whole_from_every_form(seed, tmp_path, monkeypatch):
     arrays = {kind: run.arrays(kind) for kind in kinds}
     for kind, fields in given.items():
         for name, values in fields.items():
-            assert arrays[kind][name].tobytes() == values.astype(arrays[kind][name].dtype).tobytes()
+            expected = (
+                values.view(np.uint8) != 0 if values.dtype == bool else values
+            )  # any byte but 0 is true
+            assert (arrays[kind][name].dtype, arrays[kind][name].tobytes()) == (
+                values.dtype,
+                expected.tobytes(),
+            )
 
     grid = run.grid().transpose(*draw.sample("xyz", 3)).sortby("z", ascending=False).rename(x="X")
     frames = {kind: respelt(run.agents(kind), draw) for kind in kinds}

@@ -6,6 +6,8 @@ import subprocess
 import sys
 from dataclasses import replace
 
+import numpy as np
+import pandas as pd
 import pytest
 
 import halosim
@@ -224,3 +226,77 @@ def test_the_model_of_the_manual_runs_under_cpython_as_translated(path, run_dir)
     digest, observed = by_cpython(module.Outbreak, scenario)
     assert by_halo(scenario, "reference") == (digest, observed)
     assert observed["cases"][-1] > observed["cases"][0]
+
+
+DOSED = """import enum, json, pathlib
+from halosim.lang import *
+from rates import RATE
+SCALE = json.loads(pathlib.Path(__file__).with_name("scale.json").read_text())
+class Drug(enum.IntEnum):
+    none, taxol = 0, 1
+class Dose(Record):
+    drug: Drug
+    level: int
+    is_given: bool
+class Cell(Agent):
+    drug: Drug
+    is_treated: bool
+    marks: list[Drug] = [Drug.none] * 2
+    def step(self):
+        for dose in self.model.doses:
+            self.is_treated |= dose.is_given
+            self.observe(self.model.total, RATE * SCALE * dose.level * (dose.is_given + dose.drug))
+            self.record(self.model.given, dose.copy())
+        self.observe(self.model.total, self.model.drug + self.model.mask.at(self.position))
+class Dish(Model):
+    kinds = [Cell]
+    drug: Drug = parameter(Drug.none)
+    doses: list[Dose] = parameter([])
+    mask: Image = parameter(Image())
+    def setup(self, world):
+        world.size, self.total, self.given = (9, 9, 9), world.sum("total"), world.table(Dose, "given")
+    def populate(self, plot):
+        for _ in range(plot.share(9)):
+            plot.add(Cell(), plot.random_position())
+"""
+
+
+@pytest.fixture
+def dosed(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    monkeypatch.syspath_prepend(run_dir.parent)
+    monkeypatch.delitem(sys.modules, "rates", raising=False)
+    for name, text in {"rates.py": "RATE = 0.5\n", "scale.json": "2.0", "dosed.py": DOSED}.items():
+        run_dir.with_name(name).write_text(text)
+    return run_dir.with_name("dosed.py")
+
+
+def test_values_mean_the_same_to_a_run_to_cpython_and_to_the_client(dosed, run_dir):
+    module = load(dosed)
+    doses = pd.DataFrame({"Drug": list(module.Drug), "level": [2.0, 5.0], "is_given": ["true", "false"]})
+    given = {"drug": module.Drug.taxol, "doses": doses, "mask": np.arange(24).reshape(2, 3, 4)}
+    ran = halosim.run(module.Dish, seed=1, steps=1, parameters=given, dir=run_dir, threads=1)
+    total = lang.interpret(module.Dish, seed=1, steps=1, parameters=given).observed["total"]
+    assert list(ran.observables()["total"]) == total
+    assert ran.agents()["is_treated"].dtype == ran.arrays()["is_treated"].dtype == bool
+    rows = ran.table("given")
+    assert list(rows[~rows["is_given"]]["level"]) == [5] * 9
+    for wrong in ({"drug": 2}, {"drug": 0.5}, {"doses": doses.assign(is_given="no")}):
+        with pytest.raises(halosim.BadInput, match="must be"):
+            lang.interpret(module.Dish, seed=1, steps=1, parameters=wrong)
+    for column in ("drug", "marks.1"):
+        cells = halosim.FirstState({"Cell": pd.DataFrame({"x": [1], "y": 1, "z": 1, column: 2})})
+        with pytest.raises(halosim.BadInput, match="is 2, which its enum does not have"):
+            halosim.observe(module.Dish, seed=1, steps=1, first_state=cells)
+    checked = halosim.check(module.Dish, steps=2, parameters=given)
+    assert re.search("CPython +equals the reference in every step", checked)
+
+
+def test_a_run_knows_all_that_its_python_has_read_and_is_built_again_without_it(dosed, earlier, run_dir):  # noqa: F811
+    run(Scenario(dosed, 1), run_dir, program=earlier)
+    for name in ("rates.py", "scale.json"):
+        text = (read := dosed.with_name(name)).read_text()
+        read.write_text(text + "\n")
+        assert str(read) in halo("resume", run_dir, "--steps=2", code=2).errors
+        read.unlink()
+    assert "has been built again" in (resumed := halo("resume", run_dir, "--steps=2")).errors + resumed.output

@@ -80,6 +80,13 @@ class Plot(Random):
         return self._turn.add(agent, Vec3(*position))  # type: ignore[no-any-return]
 
 
+def single(type_: Any, value: Any) -> Any:
+    """A value that the model's own text gives to a parameter. bool() would take "false" for true."""
+    if isinstance(value, str) and not is_enum(type_):
+        raise TypeError(f"{value!r} is a text")
+    return type_[value] if isinstance(value, str) else stored(type_, value)
+
+
 @dataclass(frozen=True)
 class Table:
     """The type of a parameter that is a list of records."""
@@ -88,8 +95,7 @@ class Table:
 
     def row_from(self, given: Any) -> Any:
         def cell(name: str, type_: Any) -> Any:
-            value = given[name] if isinstance(given, dict) else getattr(given, name)
-            return type_[value] if is_enum(type_) and isinstance(value, str) else value
+            return single(type_, given[name] if isinstance(given, dict) else getattr(given, name))
 
         return self.row(**{name: cell(name, field.type) for name, field in fields_of(self.row).items()})
 
@@ -111,7 +117,7 @@ class Parameter:
         if self.type is Image:
             return copy.copy(value) if isinstance(value, Image) else Image(value)
         if not isinstance(self.type, Table):
-            return stored(self.type, value)
+            return single(self.type, value)
         rows = value.to_dict("records") if hasattr(value, "to_dict") else value
         return tuple(map(self.type.row_from, rows))
 
@@ -193,7 +199,12 @@ def parameters_of(model: type[Model]) -> dict[str, Parameter]:
                 )
             if isinstance(declared.type, Whole) and abs(default) > 2**53:
                 refuse_class(model, name, "a parameter holds no int beyond 2**53: make this a constant")
-            if not declared.is_data and not declared.lowest <= float(declared.default) <= declared.highest:
+            if (
+                not declared.is_data
+                and not declared.lowest
+                <= float(default if is_enum(declared.type) else declared.default)
+                <= declared.highest
+            ):
                 refuse_class(model, name, "give this parameter a default within its range")
             found[name] = replace(declared, default=default)
     return found

@@ -8,12 +8,14 @@ import hashlib
 import os
 import shlex
 import subprocess
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Callable
 
 from halosim.errors import HaloError
-from halosim.installation import cache_folder, find_halo
+from halosim.installation import cache_folder
+from halosim.lang.oracle.engine import Engine
 
 WORDS = ctypes.POINTER(ctypes.c_double)
 ANSWER = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_char_p, WORDS, ctypes.c_size_t)
@@ -23,7 +25,7 @@ Answerer = Callable[[Iterator[float]], Sequence[float]]
 @functools.cache
 def compiled(text: str) -> ctypes.CDLL:
     """The text follows wire.hpp. It is compiled once for each version of halo's headers."""
-    root = Path(find_halo()).resolve().parents[1]
+    root = Engine().folder()
     text = Path(__file__).with_name("wire.hpp").read_text() + text
     identity = hashlib.sha256(f"{root}{text}".encode())
     for header in sorted((root / "include/halo").rglob("*.hpp")):
@@ -31,7 +33,10 @@ def compiled(text: str) -> ctypes.CDLL:
     path = cache_folder() / f"native-{identity.hexdigest()[:16]}.so"
     if not path.exists():
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        own, draft = root / "lib/halo/compiler/c++", path.with_suffix(f".{os.getpid()}")
+        own, draft = (
+            root / "lib/halo/compiler/c++",
+            path.with_suffix(f".{os.getpid()}-{threading.get_ident()}"),
+        )
         compiler = shlex.split(os.environ.get("HALO_CXX", "")) or [str(own) if own.exists() else "g++"]
         options = [
             "-std=c++20",
@@ -42,7 +47,7 @@ def compiled(text: str) -> ctypes.CDLL:
             "-shared",
             "-fPIC",
         ]
-        linked = [f"-L{root}/lib", f"-Wl,-rpath,{root}/lib", "-Wl,-Bsymbolic", "-l:libsleef.so.3"]
+        linked = [f"-L{root}/lib", "-Wl,-Bsymbolic", "-l:libsleef.so.3"]
         command = [*compiler, *options, f"-I{root}/include", "-x", "c++", "-", *linked, "-o", str(draft)]
         done = subprocess.run(command, input=text, text=True, capture_output=True)
         if done.returncode != 0:
@@ -52,6 +57,8 @@ def compiled(text: str) -> ctypes.CDLL:
         raise HaloError(
             f"another user could put code in {path.parent}: set HALO_CACHE to a folder of your own"
         )
+    if (sleef := root / "lib/libsleef.so.3").exists():  # A search path could have no comma and no colon.
+        ctypes.CDLL(str(sleef))
     return ctypes.CDLL(str(path))
 
 

@@ -120,6 +120,7 @@ class World:
         self._reactions: list[tuple[Any, ...]] = []
         self._holds: list[tuple[Trigger, Substance, Any]] = []
         self._observables: list[Observable] = []
+        self._tables: list[str] = []
         self._extents: dict[type, Callable[[Any], float]] = {}
         self._longest_links: dict[type, float] = {}
         self._conditions: list[Condition] = []
@@ -284,6 +285,7 @@ class World:
     @bound()
     def table(self, row: type[T], name: str) -> EventTable[T]:
         """A table of events, which every run records. `row` derives from Record."""
+        self._tables.append(name)
         return EventTable(name)
 
     @bound()

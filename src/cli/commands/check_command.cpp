@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "access/cluster_connection.hpp"
+#include "access/opened_run.hpp"
 #include "base/scratch_folder.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/options/model_flags.hpp"
@@ -16,6 +17,8 @@
 #include "model/parameters.hpp"
 #include "model/python.hpp"
 #include "model/resolve.hpp"
+#include "output/recorded/series.hpp"
+#include "recording/options.hpp"
 #include "reference/reference.hpp"
 #include "scenario/run_options.hpp"
 
@@ -50,15 +53,16 @@ struct Result {
   std::string digest;
   uint64_t births = 0, deaths = 0;
   std::vector<double> observed;
-  uint64_t agents = 0;  ///< the digest covers it
+  uint64_t agents = 0;         ///< the digest covers it
+  std::string digest_of_rows;  ///< those that the step has recorded, which no digest of a state covers
 
-  static Result of(const Reference& reference) {
+  /// Call it once for each state.
+  static Result of(Reference& reference) {
     const auto numbers = reference.observations().numbers();
-    return {reference.digest().hex(),
-            reference.ledger().births,
-            reference.ledger().deaths,
-            {numbers.begin(), numbers.end()},
-            reference.ledger().agents};
+    Digest rows;
+    for (const CompressedChunk& chunk : reference.take_recorded().take_chunks(true)) rows += chunk.digest;
+    return {reference.digest().hex(),         reference.ledger().births, reference.ledger().deaths,
+            {numbers.begin(), numbers.end()}, reference.ledger().agents, rows.hex()};
   }
 
   /// As in the digest, all NaNs are alike, and 0 is not -0.
@@ -66,17 +70,24 @@ struct Result {
     const auto bits = [](double number) {
       return std::isnan(number) ? UINT64_MAX : std::bit_cast<uint64_t>(number);
     };
-    return digest == other.digest && births == other.births && deaths == other.deaths &&
-           std::ranges::equal(observed, other.observed, {}, bits, bits);
+    return digest == other.digest && digest_of_rows == other.digest_of_rows && births == other.births &&
+           deaths == other.deaths && std::ranges::equal(observed, other.observed, {}, bits, bits);
   }
 };
+
+void begin_check(Reference& reference, const Submission& submission, uint64_t most_agents) {
+  const RunDefinition& definition = submission.definition;
+  if (definition.has_recording())
+    reference.record(plan_recording(submission.model->world, definition.recording()));
+  reference.generate(true, most_agents);
+}
 
 /// Adds the result of each step, from the first state on. Also gives the warnings that a run would.
 void add_expected_results(const Submission& submission, uint64_t most_agents, EventPrinter& printer,
                           std::vector<Result>& results) {
   const RunDefinition& definition = submission.definition;
   Reference reference(load_plain_build(submission.plugin, settings_of(definition)), definition.seed());
-  reference.generate(true, most_agents);
+  begin_check(reference, submission, most_agents);
   SavedStep first;
   first.set_agents(reference.ledger().agents);
   printer.warn_of_result(first);
@@ -91,8 +102,31 @@ void add_expected_results(const Submission& submission, uint64_t most_agents, Ev
   }
 }
 
+/// Of the run that has ended in `folder`. Gives what went wrong, or nothing.
+std::string compare_rows(const std::filesystem::path& folder, const std::vector<Result>& expected) {
+  const std::shared_ptr<SavedRun> run = OpenedRun({.place = {folder}}).saved();
+  const RecordPlanPtr plan = record_plan_of(*run);
+  std::vector<Digest> digests(expected.size());
+  for (uint32_t number = 0; number < plan->series.size(); ++number) {
+    const RecordedSeries series(*run, plan->series[number].name);
+    for (uint64_t step = 0; step < expected.size(); ++step) {
+      series.for_each_chunk(step, [&](const ChunkView& rows) {
+        ChunkView as_stored{.kinds = std::vector<AgentColumns>(plan->model->world.kinds.size())};
+        std::ranges::copy(rows.kinds, as_stored.kinds.begin() + plan->table_of(number, 0));
+        digests[step] += digest_of(plan->model->world, as_stored);
+      });
+    }
+  }
+  for (uint64_t step = 0; step < expected.size(); ++step) {
+    if (digests[step].hex() != expected[step].digest_of_rows)
+      return fmt::format("first records other rows than the reference in step {}", step);
+  }
+  return "";
+}
+
 /// What went wrong, or nothing.
 std::string run_trial(const Trial& trial, Submission submission, const std::vector<Result>& expected) {
+  const bool records = submission.definition.has_recording();
   trial.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
   const ScratchFolder scratch;
@@ -113,9 +147,12 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
     const bool known = saved.step() < expected.size();
     const auto agrees = [&](const LedgerRow& row) {
       const Result& wanted = expected[row.step()];
-      return wanted ==
-             Result{
-                 wanted.digest, row.births(), row.deaths(), {row.observed().begin(), row.observed().end()}};
+      return wanted == Result{wanted.digest,
+                              row.births(),
+                              row.deaths(),
+                              {row.observed().begin(), row.observed().end()},
+                              0,
+                              wanted.digest_of_rows};
     };
     if (!known || saved.digest() != expected[saved.step()].digest ||
         !std::ranges::all_of(saved.ledger(), agrees)) {
@@ -130,7 +167,7 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   if (problem.empty() && end.phase() != RUN_DONE) return "failed: " + end.reason();
   if (problem.empty() && last_step + 1 != expected.size())
     return fmt::format("ends early, in step {}", last_step);
-  return problem;
+  return problem.empty() && records ? compare_rows(scratch.path(), expected) : problem;
 }
 
 void print_row(const std::string& name, const std::string& verdict) {
@@ -162,7 +199,7 @@ bool compilers_agree(const CheckOptions& options, Submission submission, const s
   uint64_t step = 0;
   try {
     Reference reference(submission.model, submission.definition.seed());
-    reference.generate(true, options.most_agents);
+    begin_check(reference, submission, options.most_agents);
     while (Result::of(reference) == expected[step] && ++step < expected.size()) reference.step();
     if (step < expected.size()) problem = fmt::format("first differs from the reference in step {}", step);
   } catch (const ModelFailure& failure) {
@@ -194,19 +231,23 @@ bool cpython_agrees(const CheckOptions& options, const Submission& submission,
     print_row("CPython", text);
     return agrees;
   };
-  if (!is_python(model.model)) return true;
-  if (!model.datasets().empty())
-    return verdict("not compared: give tables and images to halosim.lang.interpret", true);
+  if (!is_python(model.model) && !is_translation(model.model)) return true;
   const std::optional<uint64_t> steps = steps_for_cpython(submission.model->world, expected);
   if (!steps) return verdict("not compared: it is slow, so give fewer agents or voxels with --set", true);
-  Settings settings;
-  for (const auto& each : submission.model->parameters) settings[each.name] = value_text(each);
+  CaseForPython asked{.seed = options.scenario.seed.value(), .steps = *steps};
+  for (const detail::Parameter& each : submission.model->parameters) {
+    const bool is_data =
+        each.type == detail::Parameter::Type::table || each.type == detail::Parameter::Type::image;
+    if (is_data ? !each.dataset.empty() : model.settings().contains(each.name))
+      asked.parameters[each.name] = numbers_of(each, model.settings().at(each.name), model.datasets());
+  }
   try {
-    const auto results = interpret_python(model.model, settings, options.scenario.seed.value(), *steps);
+    const auto results = interpret_python(model.model, asked);
     for (uint64_t step = 0; step <= *steps; ++step) {
       const Result& wanted = expected[step];
       if (step >= results.size() || wanted != Result{results[step].digest, wanted.births, wanted.deaths,
-                                                     step == 0 ? wanted.observed : results[step].observed})
+                                                     step == 0 ? wanted.observed : results[step].observed, 0,
+                                                     results[step].digest_of_rows})
         return verdict(fmt::format("first differs from the reference in step {}", step), false);
     }
   } catch (const BadInput& failure) {

@@ -1,5 +1,5 @@
-// halo serve-oracle: lends the reference's solver of substances, and the digest's hash, to a model that runs
-// under CPython. python/halosim/lang/oracle/engine.py is the other end.
+// halo serve-oracle: lends the reference's solver of substances, the digest's hash and the decoder of
+// parameters to a model that runs under CPython. python/halosim/lang/oracle/engine.py is the other end.
 //
 // A message is a count, and then that many doubles. The first of them is a Request, or a Reply. While it
 // serves a request, this program may call the model's functions, each of which answers with a message.
@@ -10,12 +10,25 @@
 #include <limits>
 
 #include "cli/commands/commands.hpp"
+#include "model/installation.hpp"
+#include "model/parameters.hpp"
 #include "reference/plain_substances.hpp"
+#include "scenario/model_options.hpp"
 
 namespace halo::cli {
 namespace {
 
-enum class OracleRequest : uint8_t { set_up, concentration, gradient, deposit, step, values, hash };
+enum class OracleRequest : uint8_t {
+  set_up,
+  concentration,
+  gradient,
+  deposit,
+  step,
+  values,
+  hash,
+  decode,
+  folder
+};
 enum class OracleReply : uint8_t { result, call, error };
 using Words = std::vector<double>;
 
@@ -160,11 +173,33 @@ Words hash_for_python(WordReader& in) {
   return halves;
 }
 
+detail::Parameter read_parameter(WordReader& in) {
+  detail::Parameter parameter{
+      .name = in.text(), .type = in.whole<detail::Parameter::Type>(), .range = {in.real(), in.real()}};
+  in.each([&] { parameter.choices.push_back(in.text()); });
+  in.each([&] { parameter.columns.push_back(read_parameter(in)); });
+  return parameter;
+}
+
+/// As `--set` would be read.
+Words decode_for_python(WordReader& in) {
+  const detail::Parameter parameter = read_parameter(in);
+  const ModelOptions options{.assignments = {parameter.name + '=' + in.text()}};
+  return numbers_of(parameter, options.settings().at(parameter.name), options.datasets());
+}
+
+Words folder_for_python() {
+  const std::string folder = installation().headers.parent_path();
+  return {folder.begin(), folder.end()};
+}
+
 class OracleServer {
  public:
   Words serve(WordReader& in) {
     const auto request = in.whole<OracleRequest>();
     if (request == OracleRequest::hash) return hash_for_python(in);
+    if (request == OracleRequest::decode) return decode_for_python(in);
+    if (request == OracleRequest::folder) return folder_for_python();
     if (request == OracleRequest::set_up) return set_up(in);
     if (request == OracleRequest::step) return step(in);
     PlainGrid& grid = grids_.at(in.whole());

@@ -27,6 +27,24 @@ Box box_around(Vec3 point) {
   return box;
 }
 
+/// Empty if each closed enum of the row has one of its members.
+std::string stray_enum_in(const RowSource::Row& row) {
+  for (const Field& field : row.table->fields) {
+    for (size_t item = 0; field.is_closed && item < field.count; ++item) {
+      const auto value = std::to_integer<size_t>(row.bytes[field.offset + item]);
+      if (value < field.value_names.size() && !field.value_names[value].empty()) continue;
+      std::string members;
+      for (size_t number = 0; const std::string& name : field.value_names) {
+        if (!name.empty()) members += fmt::format("{}{} for {}", members.empty() ? "" : ", ", number, name);
+        ++number;
+      }
+      return fmt::format("'{}' is {}, which its enum does not have: give a name, or {}", field.name, value,
+                         members);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 ChunkMaker::ChunkMaker(const Model& model, RowSource& source, Strays strays)
@@ -52,6 +70,7 @@ Bytes ChunkMaker::next() {
 void ChunkMaker::read_rows() {
   ended_ = !source_.read([this](const RowSource::Row& row) {
     ids_.add(row);
+    if (const std::string stray = stray_enum_in(row); !stray.empty()) fail({row.table, row.number}, stray);
     if (row.table->group == Table::Group::messages) return take_agent_message(row);
     if (row.table->group == Table::Group::agents) return take_agent(row);
     take_voxel(row);

@@ -32,14 +32,27 @@ def packed(type_: Any, value: Any) -> tuple[bytes, int]:
     return body, len(body)
 
 
+def hashed(run: Interpreted, head: bytes, seed: int, body: bytes = b"") -> int:
+    first = run.engine.hashed(head, seed)
+    return first + sum(run.engine.hashed(body[at : at + 240], first + at) for at in range(0, len(body), 240))
+
+
+def digest_of_rows(run: Interpreted) -> str:
+    """Of those that the last step has recorded. Each counts as an agent: see src/agents/recorded/plan.hpp."""
+    total, kinds = 0, run.model.kinds
+    for table, agent, order, row in run.rows:
+        number = run.world._tables.index(table) * len(kinds) + kinds.index(agent["<kind>"])
+        head = struct.pack("<2Q3d", agent["id"].high, agent["id"].low, *agent["position"])
+        body = struct.pack("<QI4x", run.steps, order) + packed(type(row), row)[0]
+        total += hashed(run, head, 1 << 32 | number, body + bytes(-len(body) % 8))
+    return f"{total % 2**128:032x}"
+
+
 def digest(run: Interpreted, message_types: Sequence[type]) -> str:
     """`message_types` numbers those."""
-    hashed = run.engine.hashed
 
     def thing(head: bytes, seed: int, record: Any = None) -> int:
-        first = hashed(head, seed)
-        body = b"" if record is None else packed(type(record), record)[0]
-        return first + sum(hashed(body[at : at + 240], first + at) for at in range(0, len(body), 240))
+        return hashed(run, head, seed, b"" if record is None else packed(type(record), record)[0])
 
     total = 0
     for agent, id, position in run.agents:

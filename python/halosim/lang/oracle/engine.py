@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import array
 import enum
+import os
 import subprocess
 import weakref
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import Any, Callable
 
 from halosim.errors import HaloError
@@ -14,7 +16,7 @@ from halosim.installation import find_halo
 
 
 class Request(enum.IntEnum):
-    set_up, concentration, gradient, deposit, step, values, hash = range(7)
+    set_up, concentration, gradient, deposit, step, values, hash, decode, folder = range(9)
 
 
 RESULT, CALL, ERROR = range(3)
@@ -29,12 +31,16 @@ def words_in(values: Iterable[Any]) -> Iterator[float]:
     """A list, or a text, begins with its length, and a tuple does not."""
     for value in values:
         if isinstance(value, (list, bytes, str)):
-            items = value.encode() if isinstance(value, str) else value
+            items = os.fsencode(value) if isinstance(value, str) else value
             yield from words_in((len(items), *items))
         elif isinstance(value, tuple):
             yield from words_in(value)
         else:
             yield float(value.value if isinstance(value, enum.Enum) else value)
+
+
+def bytes_of(words: Iterable[float]) -> bytes:
+    return bytes(int(word) % 256 for word in words)
 
 
 class Engine:
@@ -57,7 +63,7 @@ class Engine:
             if reply == RESULT:
                 return words
             if reply == ERROR:
-                raise ValueError(bytes(int(word) % 256 for word in words).decode(errors="replace"))
+                raise ValueError(bytes_of(words).decode(errors="replace"))
             answer = self.functions[int(words[0]) - 1](*words[1:])
             self.send(*(() if answer is None else (float(answer),)))
 
@@ -70,6 +76,10 @@ class Engine:
         if len(received := self.process.stdout.read(8 * count)) != 8 * count:
             raise HaloError("halo serve-oracle has ended")
         return array.array("d", received)
+
+    def folder(self) -> Path:
+        """That of halo's `include` and `lib`. The command may be only a launcher, which lies elsewhere."""
+        return Path(os.fsdecode(bytes_of(self.ask(Request.folder))))
 
     def hashed(self, data: bytes, seed: int) -> int:
         words = self.ask(Request.hash, wide(seed), data)

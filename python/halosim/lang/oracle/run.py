@@ -7,14 +7,14 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from halosim.errors import BadInput
 from halosim.lang.agent import Agent
-from halosim.lang.fields import Id, fields_of, is_enum, read_classes_anew
+from halosim.lang.fields import Id, fields_of, read_classes_anew
 from halosim.lang.images import Image
 from halosim.lang.model import Model, parameters_of
 from halosim.lang.numbers import Vec3
 from halosim.lang.oracle.engine import Engine
 from halosim.lang.oracle.feedback import Feedback
+from halosim.lang.oracle.given import decoded
 from halosim.lang.oracle.plots import plots_of
 from halosim.lang.oracle.solver import Solver
 from halosim.lang.oracle.space import Cell, Space
@@ -31,32 +31,14 @@ class Living(NamedTuple):
     position: Vec3
 
 
-def model_with(model_type: type[Model], values: Mapping[str, Any]) -> Model:
-    model, declared = model_type(), parameters_of(model_type)
-    if unknown := set(values) - set(declared):
-        raise BadInput(f"there is no parameter {min(unknown)!r}; there are: {', '.join(declared)}")
-    for name, parameter in declared.items():
-        value = values.get(name, parameter.default)
-        setattr(
-            model,
-            name,
-            parameter.type[value] if is_enum(parameter.type) and isinstance(value, str) else value,
-        )
-        if (
-            name in values
-            and not parameter.is_data
-            and not parameter.lowest <= getattr(model, name) <= parameter.highest
-        ):
-            raise BadInput(f"{name} must be from {parameter.lowest} to {parameter.highest}")
-    return model
-
-
 class Interpreted:
     """A run under CPython. `agents` is its state, and `observed` has each observable's value in each step."""
 
     def __init__(self, model: type[Model], seed: int, parameters: Mapping[str, Any]) -> None:
         read_classes_anew()
-        self.model, self.world, self.seed = model_with(model, parameters), World(), seed
+        self.model, self.world, self.seed = model(), World(), seed
+        for name, declared in parameters_of(model).items():
+            setattr(self.model, name, parameters.get(name, declared.default))
         self.model.setup(self.world)
         vars(self.model)["<is set up>"] = True
         self.space, self.steps = Space(self.world), 0
@@ -74,6 +56,7 @@ class Interpreted:
         self.in_flight: dict[Id, list[tuple[Id, int, Message]]] = defaultdict(list)  # sender, order, message
         self.index: dict[tuple[type[Agent], Cell], list[Shown]] = {}
         self.events: dict[str, list[tuple[int, Id, Record]]] = defaultdict(list)  # step, agent, row
+        self.rows: list[tuple[str, Shown, int, Record]] = []  # of the last step: table, agent, order, row
         self.feedback, self.has_ended = Feedback(self.world), False
         self.observed = self.feedback.observed
         is_given = self.world.populated != World.populated
@@ -107,6 +90,7 @@ class Interpreted:
 
     def step(self) -> None:
         self.feedback.begin_step()
+        self.rows = []
         key, fires = key_of(self.seed, self.steps + 1), self.feedback.fires
         self.run_rules(key)
         for number, (trigger, box, fill) in enumerate(self.world._additions):
@@ -146,7 +130,8 @@ def interpret(
     model: type[Model], *, seed: int, steps: int, parameters: Mapping[str, Any] | None = None
 ) -> Interpreted:
     """Runs a model under CPython, where `print` and `pdb` work. That is slow, so keep the world small."""
-    run = Interpreted(model, seed, parameters or {})
+    read_classes_anew()
+    run = Interpreted(model, seed, decoded(model, parameters) if parameters else {})
     while run.steps < steps and not run.has_ended:
         run.step()
     return run

@@ -51,7 +51,7 @@ class Turn:
     def __init__(self, run: Interpreted, shown: Shown, key: int, inbox: list[Message]) -> None:
         self.run, self.shown, self.stream, self.inbox = run, shown, Stream(shown["id"], key), inbox
         self.position = self.target = shown["position"]
-        self.is_dead, self.sent, self.has_used_library = False, 0, False
+        self.is_dead, self.sent, self.recorded, self.has_used_library = False, 0, 0, False
         self.lent: list[Record] = []  # the fields that a library has changed, which it knows by their places
 
     def near(self, kind: type[Agent], within: float | None) -> list[tuple[Shown, Vec3]]:
@@ -94,7 +94,10 @@ class Turn:
         self.sent += 1
 
     def record(self, table: str, row: Record) -> None:
-        self.run.events[table].append((self.run.steps + 1, self.stream.owner, stored(type(row), row)))
+        copy = stored(type(row), row)
+        self.run.events[table].append((self.run.steps + 1, self.stream.owner, copy))
+        self.run.rows.append((table, self.shown, self.recorded, copy))
+        self.recorded += 1
 
     def give_birth(self, child: Agent, place: Vec3) -> Id:
         return self.run.add(child, self.stream.child(), place, self.shown)

@@ -9,7 +9,7 @@ from typing import Any
 
 from halosim.lang.agent import Sum
 from halosim.lang.binding import CPP_NAMES
-from halosim.lang.fields import Id, LinkTo, ListOf, Whole, fields_of, is_record
+from halosim.lang.fields import I64, U64, Id, LinkTo, ListOf, Whole, fields_of, is_record
 from halosim.lang.model import Table
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.substances import Substance
@@ -49,11 +49,13 @@ def ascii_word(name: str) -> str:
 
 
 def whole_type(whole: Whole) -> str:
-    return f"{'u' * (whole.name[0] == 'u')}int{whole.name[1:]}_t"
+    return "py::Wide" if whole.name == "wide" else f"{'u' * (whole.name[0] == 'u')}int{whole.name[1:]}_t"
 
 
 def whole_literal(value: int, whole: Whole) -> str:
     """Wraps round if it does not fit."""
+    if whole.name == "wide":
+        return whole_literal(value, I64 if value < 0 else U64)
     value = (value - whole.low) % (whole.high - whole.low + 1) + whole.low
     return f"{whole_type(whole)}{{{value}{'u' * (whole.low == 0)}}}" if value > -(2**63) else "INT64_MIN"
 

@@ -9,7 +9,7 @@ from typing import Any, Callable
 from halosim.lang.fields import I32, I64, U32, U64, Whole
 from halosim.lang.translator.context import Context
 from halosim.lang.translator.cpp import whole_literal, whole_type
-from halosim.lang.translator.values import Pending, Value, describe, holding, is_static
+from halosim.lang.translator.values import WIDE, Pending, Value, describe, holding, is_static
 
 CHECKED = {"+": ("add", operator.add), "-": ("subtract", operator.sub), "*": ("multiply", operator.mul)}
 COMPARISONS: dict[str, Callable[[Any, Any], Any]] = {
@@ -52,6 +52,8 @@ def held_as(t: Context, value: Value, whole: Whole) -> Value:
         return replace(value, code=whole_literal(value.low, whole), whole=whole, varies=False)
     if value.whole is whole:
         return value
+    if whole is WIDE:  # any other converts to it. Lanes have none
+        return t.let(value.code, int, lanes=False, varies=True, low=value.low, high=value.high, whole=whole)
     code = f"fn::convert<{whole_type(whole)}>({value.code})"
     return t.let(code, int, value, low=value.low, high=value.high, whole=whole, tag=value.tag)
 
@@ -74,7 +76,11 @@ def compare(t: Context, sign: str, left: Any, right: Any) -> Any:
     if whole := holding(min(a.low, b.low), max(a.high, b.high)):
         a, b = held_as(t, a, whole), held_as(t, b, whole)
         return t.let(f"({a.code} {sign} {b.code})", bool, a, b)
-    return t.let(f"(py::Wide({a.code}) {sign} py::Wide({b.code}))", bool, a, b, lanes=False)
+    is_signed_on_lanes = all(
+        x.high <= I64.high or (x.whole is WIDE and x.varies) for x in (a, b)
+    )  # see `exact`
+    lanes = is_signed_on_lanes and f"(fn::convert<int64_t>({a.code}) {sign} fn::convert<int64_t>({b.code}))"
+    return t.let(f"(py::Wide({a.code}) {sign} py::Wide({b.code}))", bool, a, b, lanes=lanes)
 
 
 def bounds_of(sign: str, a: Value, b: Value) -> tuple[int, int]:
@@ -96,8 +102,10 @@ def exact(t: Context, pending: Pending) -> Value:
     if whole:  # an operand that does not fit wraps round, and the result is still right
         a, b = held_as(t, a, whole), held_as(t, b, whole)
         return t.let(f"{a.code} {sign} {b.code}", int, a, b, low=low, high=high)
-    if sign not in CHECKED:
-        t.refuse("this may need more than 64 bits: keep the result in range with & or %")
+    if sign not in CHECKED:  # an int that may be negative, and one that may be beyond 2**63
+        a, b = held_as(t, a, WIDE), held_as(t, b, WIDE)
+        code = f"py::wide::fitted(py::Wide({a.code}) {sign} {b.code})"
+        return t.let(code, int, a, b, lanes=False, throws=True, low=WIDE.low, high=WIDE.high, whole=WIDE)
     # Lanes cannot test for overflow. They keep the agents whose operands are too small for it.
     bound = 2**31 if sign == "*" else 2**61
     lanes: bool | str = False
@@ -105,9 +113,10 @@ def exact(t: Context, pending: Pending) -> Value:
         for each in (a, b):
             within(t, each, -bound, bound, None)
         lanes = f"fn::convert<int64_t>({a.code}) {sign} fn::convert<int64_t>({b.code})"
-    low, high = (min(max(end, I64.low), I64.high) for end in (low, high))
-    code = f"py::{CHECKED[sign][0]}({a.code}, {b.code})"
-    return t.let(code, int, a, b, lanes=lanes, throws=True, low=low, high=high, whole=I64)
+    held = WIDE if min(max(a.high, b.high), high) > I64.high else I64
+    low, high = (min(max(end, held.low), held.high) for end in (low, high))
+    code = f"py::{'wide::' * (held is WIDE)}{CHECKED[sign][0]}({a.code}, {b.code})"
+    return t.let(code, int, a, b, lanes=lanes, throws=True, low=low, high=high, whole=held)
 
 
 def wrapped(t: Context, value: Any, whole: Whole) -> Value:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import re
 import sys
 import threading
@@ -38,6 +39,9 @@ ONE_AT_A_TIME = threading.RLock()  # so that the limit which is put back is the 
 class Translation:
     name: str
     cpp: str  # it ends with the Python, and depends on no path
+    meaning: (
+        int  # a hash of the C++, in which the names of files, their lines and their comments do not count
+    )
     files: dict[str, str]  # the text of each Python file that went into it
     messages: tuple[type, ...]  # in the order that numbers them
     notes: tuple[str, ...]  # for the user
@@ -67,8 +71,17 @@ def translate(model: type[Model]) -> Translation:
                 text = whole_file(t := Context(model, mixed_members := t.mixed_members))
         finally:
             sys.setrecursionlimit(limit)
+    python = [commented(source.label, source.text) for source in t.sources.files.values()]
     files = {file: source.text for file, source in t.sources.files.items()}
-    return Translation(model.__name__, text, files, messages_of(t), tuple(t.notes))
+    return Translation(
+        model.__name__, "\n".join([text, *python]), meaning_of(t, text), files, messages_of(t), tuple(t.notes)
+    )
+
+
+def meaning_of(t: Context, cpp: str) -> int:
+    labels = "|".join(re.escape(quoted(source.label)[:-1]) for source in t.sources.files.values())
+    bare = re.sub(rf"^#line .*\n|(?:(?<=at = )|(?<=py::fail\())(?:{labels}):\d+", "", cpp, flags=re.MULTILINE)
+    return int.from_bytes(hashlib.sha256(bare.encode()).digest()[:8], "little")
 
 
 def messages_of(t: Context) -> tuple[type, ...]:
@@ -189,6 +202,8 @@ def whole_file(t: Context) -> str:
             *(f"#include <halo/{each}.hpp>" for each in sorted(t.headers)),
             "#define PY_ON_LANES" * has_lanes,
             (Path(__file__).parent / "support.hpp").read_text(),
+            *[(Path(__file__).parent / "wide.hpp").read_text()]
+            * any("py::wide::" in each for each in members),
             f"namespace model {{\n#undef {model.__name__}",
             *(f"struct {kind};" for kind in kinds),
             *defined.values(),
@@ -199,7 +214,6 @@ def whole_file(t: Context) -> str:
             f"  void parameters([[maybe_unused]] halo::Parameters& list) {{\n{parameters}  }}",
             *members,
             f"}};\nHALO_MODEL({', '.join([model.__name__, *kinds])})\n}}  // namespace model",
-            *(commented(source.label, source.text) for source in t.sources.files.values()),
         ]
     )
 

@@ -14,6 +14,7 @@ from halosim.lang.translator.values import (
     NUMBERS,
     UNSET,
     VECTORS,
+    WIDE,
     Array,
     Choice,
     List,
@@ -126,11 +127,12 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
     )
     if variable.type is int:
         variable.low, variable.high = min(lows), max(highs)
-        if not (whole := holding(variable.low, variable.high)):
-            return Unusable(f"{what} may need more than 64 bits: keep it in range with & or %")
+        whole = holding(variable.low, variable.high) or WIDE
         tags = {each.tag for each in ints}
         variable.whole, variable.tag = whole, tags.pop() if len(tags) == 1 else None
-    variable.code = declared(t.names.type(variable.whole if variable.type is int else variable.type))
+    variable.code = declared(
+        t.names.type(variable.whole if variable.type is int else variable.type), variable.whole is not WIDE
+    )
     return variable
 
 

@@ -17,6 +17,7 @@ from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.translator.code import Body, Follow, Group
 
 NUMBERS, VECTORS = (bool, int, float, f32), (Vec3, Vec3f)
+WIDE = Whole("wide", I64.low, U64.high)  # for what comes of a u64 and may be negative: see wide.hpp
 
 
 class Numpy(enum.IntEnum):

@@ -1,0 +1,145 @@
+"""What Python tells the command of a model, be it a file or a class. src/model/python.cpp is the other end.
+
+An answer is a row of parts, each followed by a zero byte, or else the text of a complaint.
+"""
+
+from __future__ import annotations
+
+import ast
+import contextlib
+import importlib.util
+import os
+import sys
+import sysconfig
+import traceback
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import halosim
+from halosim.errors import HaloError
+from halosim.installation import cached_source
+from halosim.lang import Interpreted, Model, translate
+from halosim.lang.model import parameters_of
+from halosim.lang.oracle.digest import digest, digest_of_rows
+from halosim.lang.oracle.given import value_of
+
+PACKAGE = halosim.__path__[0]
+INSTALLED = (
+    *(os.path.join(os.path.realpath(each), "") for each in (PACKAGE, sysconfig.get_path("stdlib"))),
+    "/dev/", "/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/",
+)  # fmt: skip
+MOST_DATA_BYTES = 2**30  # the command reads each file whole, whenever the run goes on
+
+
+def is_users(path: str) -> bool:
+    """Like the headers of the system, installed packages and their caches are no part of a model."""
+    real = os.path.realpath(path)
+    folders = {"site-packages", "dist-packages", "__pycache__", ".cache"}.intersection(Path(real).parts)
+    return os.path.isfile(real) and not real.startswith(INSTALLED) and not folders
+
+
+def file_of(module: Any) -> str:
+    """Empty if it is not the user's."""
+    file = getattr(module, "__dict__", {}).get("__file__")
+    return file if isinstance(file, str) and is_users(file) else ""
+
+
+def imported_by(text: str, package: str | None) -> Iterator[str]:
+    """Names that may be those of modules."""
+    with contextlib.suppress(ImportError, SyntaxError, ValueError):
+        for node in ast.walk(ast.parse(text)):
+            if isinstance(node, (ast.Import, ast.ImportFrom)):
+                start = ""
+                if isinstance(node, ast.ImportFrom):
+                    start = importlib.util.resolve_name("." * node.level + (node.module or ""), package) + "."
+                for words in (f"{start}{each.name}".split(".") for each in node.names):
+                    yield from (".".join(words[: count + 1]) for count in range(len(words)))
+
+
+def modules_behind(model: type[Model], texts: dict[str, str]) -> list[str]:
+    """The user's files that those texts import, directly or not. A notebook's imports may be in any cell."""
+    packages = {
+        file_of(each): vars(each).get("__package__") for each in list(sys.modules.values()) if file_of(each)
+    }
+    names = model._origin.names
+    waiting = [(text, packages.get(file, names.get("__package__"))) for file, text in texts.items()]
+    waiting += [(cell, None) for cell in names.get("_ih", ())]
+    found: list[str] = []
+    while waiting:
+        for name in imported_by(*waiting.pop()):
+            if (file := file_of(sys.modules.get(name))) and file not in found:
+                found.append(file)
+                if file.endswith(".py"):
+                    waiting.append((importlib.util.decode_source(Path(file).read_bytes()), packages[file]))
+    return found
+
+
+def as_on_disk(path: str, text: str) -> bytes:
+    """With the file's own encoding and ends of lines, unless it has been edited meanwhile."""
+    held = Path(path).read_bytes()
+    is_same = importlib.util.decode_source(held).rstrip("\n") == text.rstrip("\n")
+    return held if is_same else text.encode()
+
+
+def answer_of(parts: Iterable[bytes]) -> bytes:
+    return b"".join(part + b"\0" for part in parts)
+
+
+def translation_of(model: type[Model], also_read: Iterable[str] = ()) -> tuple[bytes, list[str]]:
+    """The answer, and notes for the user.
+
+    Its parts are the path of the C++, that one's meaning, and the path and the text of each file that it was
+    made from. Data has no text, since a run keeps only its checksum.
+    """
+    result = translate(model)
+    notes = list(result.notes)
+    files = {
+        os.path.abspath(path): as_on_disk(path, text)
+        for path, text in result.files.items()
+        if os.path.isfile(path)
+    }
+    for path in sorted(
+        map(os.path.abspath, {*modules_behind(model, result.files), *filter(is_users, also_read)})
+    ):
+        if os.path.getsize(path) > MOST_DATA_BYTES:
+            notes.append(f"{path} is so large that an edit of it will not be noticed")
+        elif path not in files:
+            files[path] = Path(path).read_bytes() if path.endswith(".py") else b""
+    head = os.fsencode(cached_source(f"{result.name}.cpp", result.cpp.encode())), b"%d" % result.meaning
+    return answer_of(
+        [*head, *(part for path, text in files.items() for part in (os.fsencode(path), text))]
+    ), notes
+
+
+def results_of(model: type[Model], question: str) -> bytes:
+    """The question has the seed and the last step, and then a line with each parameter's name and numbers.
+
+    A part of the answer is about one state: its digest, that of the rows of its step, and what that observed.
+    """
+    (seed, steps), *settings = map(str.split, question.split("\n"))
+    messages, declared = translate(model).messages, parameters_of(model)
+    values = {name: value_of(declared[name].type, list(map(float, words))) for name, *words in settings}
+    run = Interpreted(model, int(seed), values)
+
+    def part() -> bytes:
+        last = [series[-1] for series in run.observed.values() if series]
+        observed = (repr(float(x)) for each in last for x in (each if isinstance(each, list) else [each]))
+        return " ".join([digest(run, messages), digest_of_rows(run), *observed]).encode()
+
+    parts = [part()]
+    while run.steps < int(steps) and not run.has_ended:
+        run.step()
+        parts.append(part())
+    return answer_of(parts)
+
+
+def complaint_about(error: BaseException, *own_files: str) -> bytes:
+    """With a traceback of the user's own code."""
+    calls = traceback.extract_tb(error.__traceback__)
+    lines = traceback.format_list(
+        [each for each in calls if not each.filename.startswith((PACKAGE, *own_files))]
+    )
+    lines += traceback.format_exception_only(type(error), error)
+    text = str(error) if isinstance(error, HaloError) else "".join(lines)
+    return text.rstrip().replace("\0", " ").encode(errors="backslashreplace")
