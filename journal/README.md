@@ -222,6 +222,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots | Current |
 | [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason | Current |
 | [python-models.md](python-models.md) | Models in Python: the contract, the translator, its oracle, and what is left | Current |
+| [python-allow-list.md](python-allow-list.md) | Which Python objects the translator takes, NumPy's numbers, and tests against plain CPython | Current |
+| [python-handover.md](python-handover.md) | One record of a Python model for files and classes, its identity, and one decoder of values | Current |
 | [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine | Current |
 | [job-policy.md](job-policy.md) | A job compares states, and deletes only on proof | Current |
 

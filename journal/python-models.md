@@ -15,6 +15,8 @@ A prototype showed that ordinary Python can be translated to the public C++ API,
 - The C++ has one effect in each statement, so no compiler can reorder draws. It includes only public headers. Its Python arithmetic (`support.hpp`) is copied into it.
 - The C++ depends on no path, and not on the version of Python: 3.9 to 3.13 gave the same text for `cortex` and for a random model.
 
+[The allow-list](python-allow-list.md) and [the hand-over](python-handover.md) have since replaced what this says of NumPy's constants and of a run's identity.
+
 ## The design
 
 | Part | Is | May use |
@@ -125,10 +127,10 @@ A new form deals all others anew, so the coverage test may then ask for somethin
 | 5 | `cortex` is only just at 90%, by one run, and with a hint in its text. No figure is from a quiet machine | On lanes each read through a link tests again that it exists |
 | 6 | Under 4 s from an edit to a step | It takes 6 s on a crowded machine, and 9 s of processor time. One pass at `-O1`, without lanes or the checks of purity |
 | 7 | A hint for a loop that could be a pair sum, and a note of what keeps a rule off the lanes | `RuleForm.leave` knows the line, and `Translation.notes` can carry it |
-| 8 | `halo check` leaves CPython out if a table or an image is given | Hand it the datasets that the command has read |
+| 8 | Done: `halo check` gives tables and images to CPython | [The hand-over](python-handover.md) |
 | 9 | Errors that name no Python line | A term that fails names only the `self.sum` that reads it. A move that is too long, or NaN, is found after the rule, and names only the agent. Refusals of a substance's settings are in the words of C++ |
-| 10 | Any edit of a file makes another model, also of the `halosim.run(...)` at the end of a script | Store only the statements that were used, with lines counted from those |
-| 11 | `resume` does not notice an edit if the run began from a class; a file that gives only constants is not stored | Their values are in the C++, so no result is in doubt |
+| 10 | Done: an edit that leaves the translation alone makes no other model | The same |
+| 11 | `resume` does not notice an edit of data that a class's module has read | The same |
 | 12 | Constants that are records, and tuples that a loop carries, are refused. `other.offset` has the type `Any` for editors | |
 | 13 | What [a tester with only the manual](independent-tests.md#an-independent-test-of-models-in-python) wrote first, and is still refused: `**` of a float, in 5 of 11 models; a filtered list of neighbours; `enumerate` and `sorted` of neighbours; a tuple as a key; a test that chooses an observable; a dictionary that `setup` fills in a loop; a field that may be `None`; a reply to a sender's id | `x ** 2` is the C library's `pow` in CPython, which is not promised to equal `x * x`. To accept it the oracle must rewrite the model's code. A filtered list could be a `Neighbours` with a test |
 | 14 | A campaign of 2,000 random models; rules that fail among them; AVX2 as well as this machine's widest vectors; planted bugs for `tissue.txt` | `HALO_LONG=1` runs 100 seeds, and 20 tissues. Failures are tested only by hand, in 19 cases |

@@ -692,3 +692,35 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |
+| [list-is-taken-for-tuple.md](list-is-taken-for-tuple.md) | A list was taken for a tuple |
+| [constant-is-read-by-its-class.md](constant-is-read-by-its-class.md) | A constant's own method was passed over |
+| [private-names-are-one-attribute.md](private-names-are-one-attribute.md) | Two private attributes were one |
+| [super-gives-class-method-the-base.md](super-gives-class-method-the-base.md) | A class method got its base class through super() |
+| [numpy-number-is-taken-for-pythons.md](numpy-number-is-taken-for-pythons.md) | NumPy's numbers were taken for Python's |
+| [numpy-count-changes-cpythons-draws.md](numpy-count-changes-cpythons-draws.md) | A NumPy int changed CPython's draws |
+| [stored-setting-is-read-as-f32.md](stored-setting-is-read-as-f32.md) | A stored setting had 32 bits only in the translation |
+| [enum-field-does-not-start-as-zero.md](enum-field-does-not-start-as-zero.md) | An enum's field did not start as zero |
+| [field-called-model-is-dropped.md](field-called-model-is-dropped.md) | A field called model was dropped |
+| [check-rounds-a-large-default.md](check-rounds-a-large-default.md) | A default beyond 2^53 was shown rounded |
+| [slips-in-a-class-end-in-a-traceback.md](slips-in-a-class-end-in-a-traceback.md) | Slips in a class ended in a traceback |
+| [abstract-kind-is-blamed-on-abc.md](abstract-kind-is-blamed-on-abc.md) | An abstract kind was blamed on abc |
+| [search-misses-a-derived-kind.md](search-misses-a-derived-kind.md) | A search for Cell missed Stem(Cell) |
+| [import-takes-a-number-that-is-no-member.md](import-takes-a-number-that-is-no-member.md) | An import gave an enum a number that is no member |
+| [enum-member-is-sent-as-its-number.md](enum-member-is-sent-as-its-number.md) | An enum's names and numbers were confused |
+| [interpret-reads-tables-otherwise.md](interpret-reads-tables-otherwise.md) | interpret read values otherwise than a run |
+| [bool-comes-back-as-uint8.md](bool-comes-back-as-uint8.md) | A bool came back to Python as uint8 |
+| [resume-ignores-edited-constants.md](resume-ignores-edited-constants.md) | An edit of a model's constants went unnoticed |
+| [renamed-file-is-another-model.md](renamed-file-is-another-model.md) | A renamed file, or a comment, made another model |
+| [damaged-translation-is-run.md](damaged-translation-is-run.md) | A damaged translation in the cache was run |
+| [check-ignores-recorded-rows.md](check-ignores-recorded-rows.md) | check ignored recorded rows |
+| [check-of-a-class-leaves-cpython-out.md](check-of-a-class-leaves-cpython-out.md) | check of a class left CPython out |
+| [file-that-runs-itself-never-ends.md](file-that-runs-itself-never-ends.md) | A file that ran itself never ended |
+| [python-and-compilers-outlive-the-run.md](python-and-compilers-outlive-the-run.md) | Python and the compilers outlived the command |
+| [interpret-fails-with-a-launcher.md](interpret-fails-with-a-launcher.md) | interpret did not find halo's headers |
+| [threads-switch-all-warnings-off.md](threads-switch-all-warnings-off.md) | Threads switched all warnings off |
+| [profile-calls-all-work-waiting.md](profile-calls-all-work-waiting.md) | The profile called all work waiting |
+| [profile-names-the-translation.md](profile-names-the-translation.md) | The profile named lines of the translation |
+| [step-in-a-range-compiles-for-minutes.md](step-in-a-range-compiles-for-minutes.md) | A long range or list compiled for minutes |
+| [table-with-two-whole-rates-is-refused.md](table-with-two-whole-rates-is-refused.md) | Two whole numbers among rates were refused |
+| [u64-fails-within-its-range.md](u64-fails-within-its-range.md) | Arithmetic on a u64 failed within its range |
+| [model-under-pytest-is-called-edited.md](model-under-pytest-is-called-edited.md) | A model in a file of pytest was called edited |

@@ -1,0 +1,13 @@
+# interpret did not find halo's headers
+
+**Who found it.** An independent test that followed a study from the manual.
+
+**How it showed.** It failed for `exp` if `$HALO` was pip's launcher, or if halo's path had a comma.
+
+**The cause.** It looked beside the command, and put the path after `-Wl,`.
+
+**The fix.** It asks the command for its folder, and loads SLEEF by its path.
+
+**The tests.** `tests/cases/study/interpret_fails_with_the_wheels_command.py`, `tests/cases/study/comma_in_halos_folder_breaks_cpython.py`.
+
+**What it cost.** Nothing.
