@@ -12,7 +12,7 @@ Every object that a model reads comes through `constants.frozen`, which goes by 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
 | When to refuse an unknown object | As its container is read; **as it is itself read** | `CONFIG["rate"]` must work although `CONFIG["out"]` is a `Path` |
-| Objects of the user's classes | Only named tuples and dataclasses; **any class on `object` or `tuple` whose special methods only make or compare it** | It is the special methods that a translation misses, and not the decorator. Methods of plain objects worked before |
+| Objects of the user's classes | Only named tuples and dataclasses; **any class on `object` or `tuple` whose special methods are on a list** | It is the special methods that a translation misses, and not the decorator. The list has those that make an object and, unless it is a tuple, operators, which are refused where they are used |
 | NumPy's numbers | Refuse them; convert them, and guard the whole model, as before; **mark each value as NumPy's on no, some or all paths** | The manual offers them. The guard refused sound models and missed others. Constants stay NumPy's own objects, so NumPy itself folds them |
 | A member of the model that holds both sorts | Refuse it; **translate again, with that member marked from the start** | `self.total = 0.0` and then `+= weight` is plain use, and a loop or a callback may have read it already |
 | A division of NumPy's by zero in `rates` | Fail; **give infinity if the number is NumPy's on all paths, and fail if only on some** | The solver asks at 0 on purpose, so to fail would refuse each Hill term |

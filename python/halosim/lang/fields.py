@@ -22,7 +22,7 @@ Kind = TypeVar("Kind", covariant=True)
 MOST_FIELDS = 64
 HARMLESS = (
     "__annotate__", "__annotate_func__", "__class_getitem__", "__dict__", "__format__", "__init_subclass__",
-    "__repr__", "__str__", "__weakref__",
+    "__repr__", "__str__", "__subclasshook__", "__weakref__",
 )  # fmt: skip
 KNOWN_PACKAGES = ("abc", "builtins", "enum", "halosim", "typing")  # whose special methods are allowed for
 

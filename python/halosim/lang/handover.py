@@ -8,6 +8,7 @@ from __future__ import annotations
 import ast
 import contextlib
 import importlib.util
+import inspect
 import os
 import sys
 import sysconfig
@@ -39,13 +40,18 @@ def is_users(path: str) -> bool:
     return os.path.isfile(real) and not real.startswith(INSTALLED) and not folders
 
 
+def text_in(module: Any, name: str) -> str:
+    """To ask a lazy module in the usual way would load it."""
+    found = inspect.getattr_static(module, name, "")
+    return found if isinstance(found, str) else ""
+
+
 def file_of(module: Any) -> str:
     """Empty if it is not the user's."""
-    file = getattr(module, "__dict__", {}).get("__file__")
-    return file if isinstance(file, str) and is_users(file) else ""
+    return file if is_users(file := text_in(module, "__file__")) else ""
 
 
-def imported_by(text: str, package: str | None) -> Iterator[str]:
+def imported_by(text: str, package: str) -> Iterator[str]:
     """Names that may be those of modules."""
     with contextlib.suppress(ImportError, SyntaxError, ValueError):
         for node in ast.walk(ast.parse(text)):
@@ -59,19 +65,19 @@ def imported_by(text: str, package: str | None) -> Iterator[str]:
 
 def modules_behind(model: type[Model], texts: dict[str, str]) -> list[str]:
     """The user's files that those texts import, directly or not. A notebook's imports may be in any cell."""
-    packages = {
-        file_of(each): vars(each).get("__package__") for each in list(sys.modules.values()) if file_of(each)
-    }
+    packages = {text_in(x, "__file__"): text_in(x, "__package__") for x in list(sys.modules.values())}
     names = model._origin.names
-    waiting = [(text, packages.get(file, names.get("__package__"))) for file, text in texts.items()]
-    waiting += [(cell, None) for cell in names.get("_ih", ())]
+    waiting = [(text, packages.get(file, names.get("__package__") or "")) for file, text in texts.items()]
+    waiting += [(cell, "") for cell in names.get("_ih", ())]
     found: list[str] = []
     while waiting:
         for name in imported_by(*waiting.pop()):
             if (file := file_of(sys.modules.get(name))) and file not in found:
                 found.append(file)
                 if file.endswith(".py"):
-                    waiting.append((importlib.util.decode_source(Path(file).read_bytes()), packages[file]))
+                    waiting.append(
+                        (importlib.util.decode_source(Path(file).read_bytes()), packages.get(file, ""))
+                    )
     return found
 
 

@@ -1,5 +1,5 @@
-"""If a run was started from a class, `resume` does not notice an edit of a file of data that the class's module
-read as it was imported.
+"""If a run was started from a class, `resume` does not notice an edit of a file of data that the class's
+module read as it was imported.
 
 Promise: P77, "an edited source is never silently ignored"
 """

@@ -38,11 +38,15 @@ AS_THEY_ARE = (
 )
 # A constant has been made before the model runs, and no model can change it.
 OF_MAKING = (
-    "__delattr__", "__getnewargs__", "__getstate__", "__init__", "__new__", "__post_init__", "__replace__",
-    "__setattr__", "__setstate__",
+    "__copy__", "__deepcopy__", "__delattr__", "__getnewargs__", "__getstate__", "__init__", "__new__",
+    "__post_init__", "__reduce__", "__replace__", "__setattr__", "__setstate__",
 )  # fmt: skip
-# An object is compared only with another constant, and CPython does that. A tuple is compared item by item.
-OF_COMPARING = ("__eq__", "__ge__", "__gt__", "__hash__", "__le__", "__lt__", "__ne__")
+# Of an object that is no tuple, CPython compares two constants, and the other uses are refused by its type.
+OF_OPERATORS = (
+    "__add__", "__call__", "__contains__", "__eq__", "__ge__", "__getitem__", "__gt__", "__hash__",
+    "__iter__", "__le__", "__len__", "__lt__", "__mul__", "__ne__", "__neg__", "__radd__", "__rmul__",
+    "__sub__", "__truediv__",
+)  # fmt: skip
 KEYS = "a dictionary's keys must be constants: texts, ints, members of an IntEnum, or tuples of those"
 
 
@@ -102,7 +106,7 @@ def flaw_of_object(cls: type) -> str | None:
     ]
     if not set(is_built_on) <= {object, tuple}:
         return f"{what} cannot be a constant: use numbers, tuples, lists, dictionaries or a dataclass"
-    method = special_method_of(cls, OF_MAKING + (() if issubclass(cls, tuple) else OF_COMPARING))
+    method = special_method_of(cls, OF_MAKING + (() if issubclass(cls, tuple) else OF_OPERATORS))
     return method and f"a model cannot use {what}, which has {method}: use plain methods, or convert it"
 
 

@@ -36,7 +36,7 @@ def item(t: Context, items: tuple[Any, ...], index: Any) -> Any:
     if at.low == at.high:
         return items[at.low]
     is_long_table = is_static(items) and len(items) > loops.MOST_UNROLLED
-    if {type_of(each) for each in items} == {int, float}:
+    if {type_of(each) for each in items[at.low : at.high + 1]} == {int, float}:
         items = tuple(as_real(t, each) for each in items)
     if is_long_table and (found := from_table(t, items, at)):
         return found

@@ -155,7 +155,7 @@ def is_among(t: Context, item: Any, items: Any) -> Any:
     if isinstance(items, Dictionary):
         return arithmetic.compare(t, "!=", containers.number_of(t, items, item), 0)
     if isinstance(items, range) and items[loops.MOST_UNROLLED :] and type_of(item) in (int, bool):
-        return is_in_range(t, arithmetic.to_int(t, item), items)
+        return int(item) in items if is_static(item) else is_in_range(t, arithmetic.to_int(t, item), items)
     if isinstance(items, Array) and type_of(item) not in (bool, int, float):
         t.refuse(f"NumPy would not compare {describe(item)} as Python does: make the array a tuple")
     found = False
