@@ -46,6 +46,9 @@ def test_frames_with_no_agent_are_given_too(run):
 def test_a_table_is_the_csv_file(run, name, tmp_path):
     run.export(tmp_path / "table.csv", "csv", table=name)
     table = pd.DataFrame(run.table(name)).astype({"kind": str})
+    table = table.astype(
+        {column: "UInt8" for column in table.select_dtypes("boolean")}
+    )  # as the file has a bool
     pd.testing.assert_frame_equal(table, pd.read_csv(tmp_path / "table.csv"), check_dtype=False)
     assert len(run.table(name, first_step=20, last_step=30)) == table.step.between(20, 30).sum() > 0
     with pytest.warns(halosim.HaloWarning, match="no rows after step 60"):
