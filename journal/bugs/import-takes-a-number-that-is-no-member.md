@@ -6,7 +6,7 @@
 
 **The cause.** An import checked only the range of the C++ type, since a C++ enum may hold flags.
 
-**The fix.** `halo::rename`, which only translations call, marks their enums as closed. Every imported row is checked in one place, whatever its format.
+**The fix.** `halo::rename`, which only translations call, marks their enums as closed. Every imported row is checked in one place, whatever its format. A branch whose edit takes a member away is refused too.
 
 **The tests.** `test_translated_commands.py`; `tests/cases/study/import_takes_a_number_that_is_no_member.py`.
 

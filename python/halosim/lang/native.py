@@ -47,7 +47,8 @@ def compiled(text: str) -> ctypes.CDLL:
             "-shared",
             "-fPIC",
         ]
-        linked = [f"-L{root}/lib", "-Wl,-Bsymbolic", "-l:libsleef.so.3"]
+        search_path = ["-Xlinker", "-rpath", "-Xlinker", f"{root}/lib"]  # -Wl would split it at a comma
+        linked = [f"-L{root}/lib", *search_path, "-Wl,-Bsymbolic", "-l:libsleef.so.3"]
         command = [*compiler, *options, f"-I{root}/include", "-x", "c++", "-", *linked, "-o", str(draft)]
         done = subprocess.run(command, input=text, text=True, capture_output=True)
         if done.returncode != 0:
@@ -57,8 +58,6 @@ def compiled(text: str) -> ctypes.CDLL:
         raise HaloError(
             f"another user could put code in {path.parent}: set HALO_CACHE to a folder of your own"
         )
-    if (sleef := root / "lib/libsleef.so.3").exists():  # A search path could have no comma and no colon.
-        ctypes.CDLL(str(sleef))
     return ctypes.CDLL(str(path))
 
 
