@@ -300,3 +300,10 @@ def test_a_run_knows_all_that_its_python_has_read_and_is_built_again_without_it(
         assert str(read) in halo("resume", run_dir, "--steps=2", code=2).errors
         read.unlink()
     assert "has been built again" in (resumed := halo("resume", run_dir, "--steps=2")).errors + resumed.output
+
+
+def test_a_branch_cannot_take_a_member_from_an_enum(dosed, run_dir):
+    run(Scenario(dosed, 1), run_dir)
+    dosed.write_text(DOSED.replace("none, taxol = 0, 1", "none = 0"))
+    branch = halo("reference", dosed, "--from", run_dir, "--from-here", "--steps=2", code=2)
+    assert "what the values of 'drug' mean" in branch.errors

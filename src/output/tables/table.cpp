@@ -53,7 +53,8 @@ void for_each_voxel_row(const GridPart& part, const std::function<void(const std
   });
 }
 
-/// An enum may gain or lose values, but a number that both name must mean the same in both.
+/// An enum may gain or lose values, but a number that both name must mean the same in both. A closed
+/// one in `b` may lose none, since agents would keep it.
 bool same_meanings(const Field& a, const Field& b) {
   const auto agree = [](const std::string& x, const std::string& y) {
     return x == y || x.empty() || y.empty();
@@ -61,7 +62,8 @@ bool same_meanings(const Field& a, const Field& b) {
   const auto [in_a, in_b] = std::ranges::mismatch(a.value_names, b.value_names, agree);
   for (size_t value = 0; value < a.value_names.size(); ++value) {
     const size_t other = std::ranges::find(b.value_names, a.value_names[value]) - b.value_names.begin();
-    if (!a.value_names[value].empty() && other != b.value_names.size() && other != value) return false;
+    const bool is_lost = other == b.value_names.size();
+    if (!a.value_names[value].empty() && (is_lost ? b.is_closed : other != value)) return false;
   }
   return in_a == a.value_names.end() || in_b == b.value_names.end();
 }
