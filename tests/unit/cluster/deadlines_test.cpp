@@ -142,6 +142,28 @@ TEST_F(Deadlines, ANoticeThatIsTooShortCostsOneRollback) {
   EXPECT_THAT(told->rollbacks, testing::SizeIs(1));
 }
 
+TEST_F(Deadlines, ANoticeThatComesAsTheCoordinatorResignsCostsNoStep) {
+  begin(5);
+  sim::Machine& machine = cluster->coordinator();
+  cluster->client().drain(
+      machine.address(), [](const auto&) {}, 30);
+  cluster->await([&] { return !cluster->node(machine).is_coordinator(); });
+  give_notice(machine, 25s);
+  ASSERT_TRUE(ends_within(machine, 26s));
+  expect_ending_with_no_rollback();
+}
+
+TEST_F(Deadlines, ALongNoticeOutlastsASlowElection) {
+  begin(5);
+  sim::Machine& machine = *cluster->followers()[0];
+  cluster->coordinator().pause();
+  for (sim::Machine* other : cluster->followers()) {
+    if (other != &machine) other->pause();
+  }
+  give_notice(machine, 10min);
+  EXPECT_FALSE(ends_within(machine, 12s));
+}
+
 TEST_F(Deadlines, AWholeClusterSavesBeforeItEnds) {
   for (const size_t nodes : {3, 4, 6}) {
     cluster.emplace(nodes, NodeOptions(), SmallCluster::Keepers::agreed);

@@ -270,6 +270,23 @@ TEST_P(TwoSides, OneWordGivesAStepUpForAllThatKnewOfItAndTheirFilesThenNoteEarli
   EXPECT_EQ(noted.progress, 21);
 }
 
+/// As in a folder of keys that the operator shares with a watch on the other side.
+TEST_P(TwoSides, OneWordAlsoGivesUpTheStepsThatTheOtherSideSavesMeanwhile) {
+  resume(stranger, most, 30);
+  bool has_ended = false;
+  command(traveller, most).watch({.ended = [&](const auto&) { has_ended = true; }});
+  cluster.await([&] { return has_ended; });
+  KnownState& noted = traveller.known.states.begin()->second;
+  noted.order = 0;
+  noted.progress = 21;
+  ASSERT_EQ(runs_told(traveller, few), std::nullopt);
+  recover(few, most);
+  if (GetParam() == 0) cluster.world.run_for(1min);
+  noted.progress = 31;
+  EXPECT_TRUE(runs_told(traveller, few));
+  EXPECT_EQ(noted.progress, 11);
+}
+
 TEST_P(TwoSides, AWatchNotesEachStepBeforeItTellsOfItAndNoCoordinatorLacksIt) {
   resume(stranger, most, 100000);
   cluster.world.heal();
