@@ -166,3 +166,6 @@
 | Memory followed pairs, plots, threads and voxels, and passed the limit (an independent test; also in 0.3.0) | Each was sized before anything counted it | [Each is bounded where it is made](memory-follows-agents.md) |
 | A save failed on disks with room for 2.15 (an independent test) | Whole parts of uneven sizes fitted in no order | [The coordinator places finer shards](bugs/save-fails-on-disks-that-hold-two.md) |
 | A paused reader lost its step in a rolling restart (an independent test) | No node had its connection any more | [A hold that nobody saw end lasts until the room is needed](bugs/paused-reader-loses-step-in-rolling-restart.md) |
+| An earlier sketch stayed for good (seed 100007000018) | The latest was on five machines but in one durable place | [The writer adds places until it is safe](bugs/sketch-stays-in-one-durable-place.md) |
+| A split job recovered its cluster for ever (an unsteady case) | Each `recover` gave up one step of a timeline that kept growing | [It gives up the timeline](bugs/split-job-recovers-for-ever.md) |
+| A notice during an election cost a rollback (an independent test) | A node with no coordinator at that instant ended at once | [It waits the election out](bugs/notice-during-an-election.md) |

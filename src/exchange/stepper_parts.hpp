@@ -28,7 +28,7 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
         settings_(settings),
         hooks_(std::move(hooks)),
         rules_(model, settings.seed, settings.self, workers_->threads(), settings.block_agents, settings.simd,
-               settings.testing, settings.recording, workers_->homes()),
+               testing_for(settings), settings.recording, workers_->homes()),
         links_(own_header(), sender()),
         witness_(rules_.formats.size()),
         replay_(make_replay()),
@@ -170,6 +170,13 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
   void replay(Schedule::Reached reached);
   void report_whole_states();
 
+  /// The size of cells orders the agents, and so sizes frames and saves. Modelled time must not vary with the
+  /// processor.
+  static StepTesting testing_for(const StepperSettings& settings) {
+    StepTesting testing = settings.testing;
+    if (settings.modelled_seconds_per_agent != 0) testing.has_large_cells = settings.seed.value % 2 == 1;
+    return testing;
+  }
   bool is_modelled() const { return settings_.modelled_seconds_per_agent != 0; }
   double clock_seconds() const { return is_modelled() ? 0 : seconds_of(loop_.now()); }
 

@@ -70,7 +70,7 @@ void Members::find_bulk(double margin) {
 // Wide rows mean few visits, but coarse codes, which let more strangers through. Empty cells cost time to
 // clear and to sum.
 double CellIndex::cell_side(Vec3 half, size_t count, double range, const SearchKernels& kernels) {
-  const double full_visit = kernels.simd == Simd::avx512 ? 10 : 5.5;
+  const double full_visit = kernels.has_large_cells ? 10 : 5.5;
   const double agents = static_cast<double>(count) + 64;
   const double for_one_each = std::cbrt(8 * half.x / agents * half.y * half.z);
   const double least = std::max({range * 1.001, std::max({half.x, half.y, half.z}) * 0x1p-16,

@@ -219,6 +219,9 @@ struct SearchKernels {
   void (*list_terms)(const PairColumns& pairs, const uint32_t* slots, int32_t sign, const uint32_t* shifts,
                      Array<ListedTerm>* lists) = nullptr;
   void (*add_listed)(std::span<const ListedTerm> terms, detail::ExactSum* page_sums) = nullptr;
+
+  /// Whether cells are to hold more agents, which suits wide vectors. Any kernels work with either size.
+  bool has_large_cells = simd == Simd::avx512;
 };
 
 /// The best kernels that this processor can run, up to `most`.

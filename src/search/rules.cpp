@@ -42,12 +42,18 @@ double direct_length(const Domain& domain) {
   return direct;
 }
 
+SearchKernels with_cells(SearchKernels kernels, std::optional<bool> are_large) {
+  kernels.has_large_cells = are_large.value_or(kernels.has_large_cells);
+  return kernels;
+}
+
 }  // namespace
 
-SearchRules::SearchRules(const Model& its_model, Simd most, bool with_audits)
+SearchRules::SearchRules(const Model& its_model, Simd most, bool with_audits,
+                         std::optional<bool> has_large_cells)
     : model(its_model),
       domain(model.domain),
-      kernels(search_kernels_for(most)),
+      kernels(with_cells(search_kernels_for(most), has_large_cells)),
       audits(with_audits),
       kinds(model.world.kinds.size()),
       direct(direct_length(domain)),

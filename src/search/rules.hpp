@@ -24,7 +24,8 @@ struct SearchRules {
   };
 
   /// With `audits`, every answer is compared with a plain search, and the process stops if they differ.
-  SearchRules(const Model& its_model, Simd most, bool with_audits);
+  /// The size of cells suits the processor, unless `has_large_cells` is given.
+  SearchRules(const Model& its_model, Simd most, bool with_audits, std::optional<bool> has_large_cells = {});
 
   Positions positions(const detail::Crowd& crowd) const {
     return {crowd.positions, domain.resolution(), domain.period()};

@@ -17,6 +17,7 @@ struct StepTesting {
   bool audits =
       false;  ///< checks searches, links, slots and ghosts in each step, and stops the process if wrong
   uint64_t sort_seed = 0;  ///< if not 0, kinds are sorted at random; if odd, small ones stream too
+  std::optional<bool> has_large_cells = {};  ///< as in SearchRules
 
   /// From HALO_AUDIT and HALO_SORT_SEED, so that whole runs can be tested too.
   static StepTesting from_environment();

@@ -4,25 +4,51 @@ import dataclasses
 import os
 import shutil
 import signal
+import subprocess
 from typing import Any
 
 import pytest
 
 from batch_queue import ENDLESS, SHORT, last_announced, result_of
 from harness import Scenario, halo, wait_until
+from known_bugs import expect, known_bug
 from networks import needs_root
 
 pytestmark = needs_root
 
 
+# A job prints a step, and then notes that it has. With this each note waits for the next, so any
+# kill falls between the two.
+LATE_NOTES = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t at) {
+  char link[40], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strcmp(basename(path), "told") == 0) {
+    static char held[32];
+    syscall(SYS_pwrite64, file, held, strlen(held), at);
+    memcpy(held, bytes, count);
+    return count;
+  }
+  return syscall(SYS_pwrite64, file, bytes, count, at);
+}
+"""
+
+
 def kill_a_job(queue: Any, *words: str) -> int:
-    """Returns a step that it has announced, and not archived."""
+    """Returns a step that it has announced and noted, and not archived."""
     with queue.start(
         ENDLESS, "--save-every=20", "--archive-every=1000", "--nodes=3", "--json", *words
     ) as job:
         first = int(wait_until(queue.latest, "an archive").removeprefix("step-"))
         wait_until(lambda: last_announced(job) > first + 40, "further saves")
         announced = last_announced(job)
+        note = queue.results / "job-1-0/told"
+        wait_until(lambda: int(note.read_text()) >= announced, "its note of that")
     queue.wait_until_idle()
     return announced
 
@@ -43,6 +69,34 @@ def test_the_next_job_goes_on_from_what_a_killed_one_has_left_on_its_nodes(
         "export", queue.results / "latest", "--table=frames", "--format=csv", "--out", queue.folder / "a.csv"
     )
     assert not list(queue.results.glob("job-*/drafts"))
+
+
+@known_bug("a job that is killed as it tells of a step")
+def test_a_kill_between_telling_and_noting_repeats_no_step_and_no_event(queue: Any) -> None:
+    library = queue.folder / "late_notes.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=LATE_NOTES, text=True, check=True
+    )
+    queue.env["LD_PRELOAD"] += f":{library}"
+    with queue.start(ENDLESS, "--save-every=20", "--archive-every=1000", "--nodes=3", "--json") as job:
+        first = int(wait_until(queue.latest, "an archive").removeprefix("step-"))
+        wait_until(lambda: last_announced(job) > first + 40, "further saves")
+    queue.wait_until_idle()
+    noted = int((queue.results / "job-1-0/told").read_text())
+    announced = last_announced(job)
+    with queue.start(ENDLESS, "--save-every=20", "--json") as job:
+        job.wait_for("submitted")
+        fetched = last_announced(job)
+        job.wait_for("saved", lambda event: event["step"] > fetched)
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    queue.require_right_latest(SHORT)
+    events = job.events()
+    own = events[[event["event"] for event in events].index("submitted") :]
+    assert all(event["step"] > announced for event in own if event["event"] == "saved")
+    told = job.events("saved")[0]["step"]
+    assert told > noted
+    expect(told > announced, f"step {told} is told twice")
 
 
 def test_a_killed_jobs_data_on_shared_storage_goes_once_it_is_archived(queue: Any) -> None:

@@ -124,12 +124,14 @@ void ClientService::advance() {
 }
 
 /// A watch that goes on from an earlier answer needs no read-index check: old metadata only makes it late. If
-/// that answer was from a later version, either this coordinator is deposed or the metadata has been stale.
+/// that answer was from a later version or generation, either this coordinator is deposed or the metadata has
+/// been stale.
 bool ClientService::may_answer(Held& held) {
   if (!registry_.ready()) return false;
   const uint64_t known = held.request.metadata_version();
-  const bool goes_on =
-      held.request.watch().has_cursor_progress() && known != 0 && known <= registry_.metadata().version();
+  const bool goes_on = held.request.watch().has_cursor_progress() && known != 0 &&
+                       known <= registry_.metadata().version() &&
+                       held.request.generation() <= registry_.generation();
   if (goes_on) return true;
   // The client may have met a later generation since that proof began, and RunSearch must not hear of it
   // then.

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 import os
 import shlex
 import shutil
@@ -214,15 +215,36 @@ def start_job_to_kill():
     """Returns it, and a step that it has confirmed and not archived."""
     job = start_job(*JUMPERS, ENDLESS, "--save-every=20", "--archive-every=1000", "--nodes=3")
     wait_for("saves after an archive", lambda: latest() and job.told() > latest() + 40)
-    return job, job.told()
+    told = job.told()
+    wait_for("its note of that", lambda: noted() >= told)
+    return job, told
 
 
-def goes_on_from(told):
+def noted():
+    """The step that the first job has last noted as told."""
+    return int(Path("results/job-1-0/told").read_text())
+
+
+def repeated_step(job, told, noted):
+    """Waits for a save of the job's own. Returns a step that it has computed again though that was `told`, or
+    told again though that was `noted` too; or else None.
+    """
+
+    def computed():
+        lines = job.output.partition('{"event":"submitted"')[2].split("\n")[1:-1]
+        return [json.loads(line)["step"] for line in lines if line.startswith('{"event":"saved"')]
+
+    own = wait_for("a save", computed)[0]
+    first = job.events("saved")[0]["step"]
+    return own if own <= told else first if first <= min(told, noted) else None
+
+
+def goes_on_from(told, noted=math.inf):
     """The verdict on the job after that one."""
     job = start_job(*JUMPERS, ENDLESS, "--save-every=20")
-    first = wait_for("a save", lambda: job.events("saved"))[0]["step"]
+    first = repeated_step(job, told, noted)
     job.signal().finish()
-    if first <= told:
+    if first is not None:
         return f"BUG: step {told} was confirmed, but the next job has computed step {first} again"
     if held_by("results/latest") != reference(*JUMPERS, f"--steps={latest()}"):
         return "BUG: the next job's archive is wrong"

@@ -19,6 +19,7 @@ from _jobs import (
     goes_on_from,
     latest,
     main,
+    noted,
     run_job,
     set_machines,
     start_job,
@@ -33,7 +34,7 @@ def case():
     wait_for("saves after an archive", lambda: latest() and job.told() > latest() + 40)
     cut_power()
     add_tool("scontrol", "echo 127.0.0.9")
-    verdict = goes_on_from(job.told())
+    verdict = goes_on_from(job.told(), noted())
     run_job(*JUMPERS, f"--steps={latest() + 200}")
     if verdict.startswith("ok") and list(Path("results/job-1-0").glob("halo-*")):
         return "BUG: the killed job's data stays, though it is archived"

@@ -20,7 +20,9 @@ from _jobs import (
     add_tool,
     main,
     need,
+    noted,
     processes,
+    repeated_step,
     send,
     start_job,
     start_job_to_kill,
@@ -36,14 +38,15 @@ def case():
         wait_for("the second job to wait", lambda: second.errors)
     send(signal.SIGSTOP, "job-node")
     job.signal(signal.SIGKILL).finish(None)
+    last_noted = noted()
     time.sleep(2)  # as a larger step takes to copy; without this it is a race
     send(signal.SIGCONT, "job-node")
     if CONTROL:
         wait_for("the tasks to end", lambda: not processes("job-node"))
         second = start_job(*JUMPERS, ENDLESS, "--save-every=20")
-    first = wait_for("a save", lambda: second.events("saved"))[0]["step"]
+    first = repeated_step(second, job.told(), last_noted)
     second.signal().finish()
-    if first > job.told():
+    if first is None:
         return f"ok: the second job has gone on from beyond step {job.told()}"
     need(list(Path("results").glob("job-1-0/left/*/vault/*/[0-9]*.piece")), "nothing was handed in")
     return f"BUG: step {job.told()} was confirmed and handed in, but step {first} is computed again"

@@ -153,15 +153,14 @@ TEST_F(Deadlines, ANoticeThatComesAsTheCoordinatorResignsCostsNoStep) {
   expect_ending_with_no_rollback();
 }
 
-TEST_F(Deadlines, ALongNoticeOutlastsASlowElection) {
-  begin(5);
+TEST_F(Deadlines, ANodeWaitsATenthOfALongNoticeForACoordinator) {
+  cluster.emplace(4);
+  told = &cluster->run_until_saved(gossips(100'000), 10);
   sim::Machine& machine = *cluster->followers()[0];
-  cluster->coordinator().pause();
-  for (sim::Machine* other : cluster->followers()) {
-    if (other != &machine) other->pause();
-  }
+  cluster->world.cut(cluster->coordinator(), machine);
   give_notice(machine, 10min);
-  EXPECT_FALSE(ends_within(machine, 12s));
+  EXPECT_FALSE(ends_within(machine, 50s));
+  EXPECT_TRUE(ends_within(machine, 15s));
 }
 
 TEST_F(Deadlines, AWholeClusterSavesBeforeItEnds) {

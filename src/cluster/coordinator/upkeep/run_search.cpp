@@ -14,9 +14,17 @@ namespace {
 constexpr Duration asking_period = 1s;
 constexpr size_t most_named_nodes = 20;
 
+/// Whether both are one order, or `other` is a step that was told before `one` was given up.
+bool covers(const ToldState& one, const ToldState& other) {
+  return one.run() == other.run() && one.order().id() == other.order().id() && one.losses() >= other.losses();
+}
+
 bool implies(const ToldState& one, const ToldState& other) {
-  return one.run() == other.run() && one.order().id() == other.order().id() &&
-         one.progress() >= other.progress() && one.losses() >= other.losses();
+  return covers(one, other) && one.progress() >= other.progress();
+}
+
+bool accounts_for(const MissingState& noted, const ToldState& told) {
+  return noted.is_lost() ? covers(noted.told(), told) : implies(noted.told(), told);
 }
 
 std::string words_for(const ToldState& told) {
@@ -55,6 +63,11 @@ bool RunSearch::lacks(const ToldState& told) const {
   return !has_obeyed(*run, told.order()) && !is_too_old(*run, told.order());
 }
 
+bool RunSearch::is_noted(const ToldState& told) const {
+  return std::ranges::any_of(registry_.metadata().missing_states(),
+                             [&](const MissingState& noted) { return accounts_for(noted, told); });
+}
+
 void RunSearch::note_confirmed(uint64_t run) {
   if (is_missing(run) && !registry_.metadata().missing_runs().contains(run) && told_.insert(run).second)
     heard_.clear();
@@ -62,9 +75,7 @@ void RunSearch::note_confirmed(uint64_t run) {
 
 void RunSearch::note_confirmed(const ToldState& told) {
   const auto implies_it = [&](const ToldState& other) { return implies(other, told); };
-  if (!lacks(told) || std::ranges::any_of(told_states_, implies_it) ||
-      std::ranges::any_of(registry_.metadata().missing_states(), implies_it, &MissingState::told))
-    return;
+  if (!lacks(told) || std::ranges::any_of(told_states_, implies_it) || is_noted(told)) return;
   told_states_.push_back(told);
   heard_.clear();
 }
@@ -124,14 +135,21 @@ std::set<uint64_t> RunSearch::sought() const {
   return runs;
 }
 
-/// What the metadata is to list. A state that is new to it is missed under the keepers' present declaration.
+/// What the metadata is to list. A state that is new to it is missed under the keepers' present declaration,
+/// unless it is only a later step than one that is missed already.
 std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
   const auto& noted = registry_.metadata().missing_states();
   std::vector<MissingState> states(noted.begin(), noted.end());
   for (const ToldState& told : told_states_) {
+    const auto is_earlier = [&](const MissingState& state) {
+      return !state.is_lost() && covers(state.told(), told) && covers(told, state.told());
+    };
+    const auto earlier = std::ranges::find_if(states, is_earlier);
+    const uint64_t present = list_ ? list_->declaration : 0;
+    const uint64_t declaration = earlier == states.end() ? present : earlier->declaration();
     std::erase_if(states, [&](const MissingState& state) { return implies(told, state.told()); });
     *states.emplace_back().mutable_told() = told;
-    states.back().set_declaration(list_ ? list_->declaration : 0);
+    states.back().set_declaration(declaration);
   }
   // A step that was given up stays, since answers count those.
   std::erase_if(states, [this](const MissingState& state) {
@@ -247,10 +265,7 @@ void RunSearch::advance() {
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });
   const auto& missing_states = registry_.metadata().missing_states();
-  std::erase_if(told_states_, [&](const ToldState& told) {
-    const auto implies_it = [&](const MissingState& noted) { return implies(noted.told(), told); };
-    return !lacks(told) || std::ranges::any_of(missing_states, implies_it);
-  });
+  std::erase_if(told_states_, [this](const ToldState& told) { return !lacks(told) || is_noted(told); });
   if (told_.empty() && stray_.empty() && missing.empty() && !seeks_generation() && told_states_.empty() &&
       std::ranges::all_of(missing_states, &MissingState::is_lost))
     return list_.reset();

@@ -11,8 +11,8 @@
 // The search ends when every node that the keepers list has joined since the latest sign, or is drained or
 // declared gone. But the last two signs show that confirmed work is missing. A node that was declared gone
 // may be at work, and stale metadata does not list every node, so that work is given up only after a further
-// `halo cluster recover`. A step that is given up excuses only the words of clients that heard before then,
-// which have no more `losses` than it has.
+// `halo cluster recover`. That gives up the step's whole timeline, which may still be growing: it excuses
+// every step that comes with no more `losses`. What this timeline tells from then on has more.
 //
 // The metadata notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
@@ -55,6 +55,7 @@ class RunSearch {
   std::set<uint64_t> sought() const;
   bool seeks_generation() const;
   bool lacks(const ToldState& told) const;
+  bool is_noted(const ToldState& told) const;
   std::vector<MissingState> sought_states() const;
   bool awaits_word_after(uint64_t declaration) const;
   bool needs_operator(uint64_t run) const;

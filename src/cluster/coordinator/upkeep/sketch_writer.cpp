@@ -8,8 +8,11 @@ namespace {
 constexpr Duration look_at_sketches_period = 5s;
 constexpr Duration pause_after_refused_sketch = 60s;
 constexpr size_t most_sketches_at_once = 4;
-/// As many as there can be voters.
+/// As many as there can be voters. There are more if those are in too few durable places, since an earlier
+/// sketch stays while it is safer.
 constexpr size_t copies_of_a_sketch = 5;
+
+uint32_t safety_of(const std::vector<const Replica*>& holders) { return count_of(holders).safety({}); }
 
 }  // namespace
 
@@ -57,7 +60,7 @@ Replicas SketchWriter::targets_for(const RunMetadata& run, uint64_t changes) con
   if (!sketches.empty() && sketches[0].changes >= changes) chosen = sketches[0].holders;
   std::erase_if(chosen, [&](const Replica* holder) { return std::ranges::count(fit, holder) == 0; });
   const size_t present = chosen.size();
-  while (chosen.size() < copies_of_a_sketch) {
+  while (chosen.size() < copies_of_a_sketch || safety_of(chosen) < safety_of(fit)) {
     BestPlaces best(chosen, {}, 0);
     for (const Replica* place : fit) {
       if (best.could_take(*place)) best.offer(*place);

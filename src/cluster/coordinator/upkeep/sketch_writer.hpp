@@ -1,4 +1,5 @@
-// Keeps a sketch of each run (history/run_sketch.hpp) beside its model, on up to five machines.
+// Keeps a sketch of each run (history/run_sketch.hpp) beside its model, on five machines if there are so
+// many.
 //
 // That of a run at rest has all its changes. That of an active run is written again only for what its saved
 // steps may lack: a command, another model, or another import. A run whose nodes may share a machine has
