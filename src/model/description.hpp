@@ -12,7 +12,7 @@
 namespace halo {
 
 /// Rises with each release that computes other bits for some model than the release before it.
-inline constexpr uint32_t results_version = 3;
+inline constexpr uint32_t results_version = 4;
 
 stored::Release this_release();
 
