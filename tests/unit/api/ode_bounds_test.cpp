@@ -405,7 +405,20 @@ TEST(IntegrateWithoutBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
   EXPECT_NEAR(sum_of_two_shares(), 1, 1e-9);
 }
 
-TEST(IntegrateWithBounds, SmoothEquationsMayTakeOneSubStep) {
+TEST_P(IntegrateWithin, ASmoothDoseCountsIfItLastsOverATenthOfTheDuration) {
+  for_seeds(300, [](Random& dice, auto) {
+    const double half = dice.uniform(0.06, 0.2), peak = dice.uniform(half, 1 - half);
+    const auto rates = [&](const auto& y) {
+      const double z = (y[1] - peak) / half;
+      return std::array{315.0 / 256 / half * std::pow(std::max(1 - z * z, 0.0), 4), 1.0};
+    };
+    std::array state{0.0, 0.0};
+    advance(state, 1, rates, std::array{free(), free()});
+    EXPECT_NEAR(state[0], 1, 1e-4);
+  });
+}
+
+TEST(IntegrateWithBounds, SmoothEquationsTakeOnlyThreeSubSteps) {
   const auto calls_with = [](Bounds bounds) {
     int calls = 0;
     std::array state{1.0};
@@ -414,7 +427,7 @@ TEST(IntegrateWithBounds, SmoothEquationsMayTakeOneSubStep) {
     EXPECT_NEAR(state[0], std::exp(-0.1), 1e-9);
     return calls;
   };
-  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 7);
+  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 1 + 3 * 7);
   EXPECT_GE(calls_with({.lower = 0}), 140);
 }
 

@@ -40,7 +40,7 @@ TEST(IntegrateAFormula, TheManualsExampleTakesOneSubStep) {
     ++calls;
     change = {1 - 0.2 * y[0], 5 * y[0] - 0.01 * y[1]};
   });
-  EXPECT_EQ(calls, 7 + 1);  // the last is with intervals
+  EXPECT_EQ(calls, 8 + 1);  // the last is with intervals
   EXPECT_NEAR(rna, -5 * std::expm1(-0.02), 1e-9);
   EXPECT_NEAR(protein, -2500 * std::expm1(-0.001) + 25 / 0.19 * (std::exp(-0.02) - std::exp(-0.001)), 1e-9);
 }
@@ -54,6 +54,21 @@ TEST(IntegrateAFormula, ADecayOrAGrowthIsRightAtAnyRateAndHoweverFaint) {
     EXPECT_EQ(unset, 3);
     EXPECT_NEAR(solved({1e-15, 0}, 1, decay)[0] / 1e-15, std::exp(-rate), 1 + 0.01 * std::exp(-rate)) << rate;
   }
+}
+
+/// The method's own estimate of the error is 0 for a sub-step from the first of these starts to -4.3.
+TEST(IntegrateAFormula, LogisticGrowthTakesNoWildSubStep) {
+  const auto error = [](double first, double rate) {
+    const auto growth = [&](const auto& y, auto& change) { change[0] = rate * y[0] * (1 - y[0]); };
+    return std::abs(solved({first, 0}, 1, growth)[0] * (1 + (1 / first - 1) * std::exp(-rate)) - 1);
+  };
+  double worst = error(0.91542673717868817, 3.5924330657991761);
+  Random dice({1, 0}, 0);
+  for (int call = 0; call < 100'000; ++call) {
+    const double first = dice.uniform(0.001, 1);
+    worst = std::max(worst, error(first, dice.uniform(0, 6)));
+  }
+  EXPECT_LT(worst, 1e-4);
 }
 
 /// Each of these rates is level but for a narrow stop at 1, so a long sub-step that passes it seems exact.
@@ -131,8 +146,7 @@ TEST(IntegrateAFormula, AKinkAddsNoMoreErrorToOtherRatesEither) {
     integrate(state, 1, [&](const auto& y) { return detail::evaluate(tent, y); });
     return state[0];
   });
-  ASSERT_GT(worst, 1e-3) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the area is off by up to " << worst;
+  EXPECT_LT(worst, 1e-4);
 }
 
 /// Most of these are level to the last digit on both sides, so that no sample shows them.
