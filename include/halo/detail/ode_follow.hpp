@@ -21,8 +21,8 @@ bool follow(OdeSteps<count, Rates>& steps, double duration) {
     balanced_tries += steps.has_found_balance() ? 1 : 0;
     if (tries == most_tries || balanced_tries == most_tries / 10 || h == 0) return false;
     steps.fit_tolerances(h, tries >= 1024);
-    const bool is_explicit =
-        tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
+    const bool is_explicit = tries - std::min(landings, 4 * explicit_tries) < explicit_tries &&
+                             !steps.has_overshot() && !steps.is_stiff();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
     const double excess = steps.excess(trial);
     if (!is_explicit && ((excess > 1 && ++refusals % 16 == 0) || tries % 256 == 0)) steps.doubt_smoothness();

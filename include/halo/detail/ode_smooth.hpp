@@ -5,15 +5,12 @@
 
 #include <array>
 #include <cmath>
-#include <tuple>
 
 #include "halo/detail/ode_intervals.hpp"
 #include "halo/detail/ode_settings.hpp"
 #include "halo/detail/ode_stages.hpp"
 
 namespace halo::detail {
-
-namespace on = halo::lanes;
 
 template <class Real>
 inline constexpr bool is_single = !lanes::OnLanes<Real> || lanes::is_one_lane<lanes::TargetOf<Real>>;
@@ -57,23 +54,6 @@ struct NoBounds {};
 /// `Judge` is the formula as a function of intervals, or this if every bound is `smooth`.
 struct UsersWord {};
 
-template <class Real>
-Real least(const Real& first, const auto&... rest) {
-  if constexpr (sizeof...(rest) == 0) {
-    return first;
-  } else {
-    return on::min(first, least(rest...));
-  }
-}
-template <class Real>
-Real greatest(const Real& first, const auto&... rest) {
-  if constexpr (sizeof...(rest) == 0) {
-    return first;
-  } else {
-    return on::max(first, greatest(rest...));
-  }
-}
-
 template <class Real, size_t count, class Limits, class Rates, class Judge>
 class SmoothSteps {
  public:
@@ -92,13 +72,15 @@ class SmoothSteps {
   /// Returns whether it gets to the end. It gives up early on equations that are stiff or rough.
   Condition follow(const Real& duration) {
     constexpr int most_tries = 128;
-    Real left = duration, wanted = duration;
+    // Only a formula can show that there is no pulse. Other rates are sampled in every tenth of the duration.
+    const Real longest = std::is_same_v<Judge, UsersWord> ? 0.3334 * duration : duration;
+    Real left = duration, wanted = longest;
     Condition is_done = false, goes_on = (duration >= 0) & (duration < infinity);
     for (int tries = 1;
          only_for(goes_on,
                   [&] {
                     const Real h = on::where(wanted >= left, left, on::min(wanted, 0.5 * left));
-                    wanted = h * try_step(h, [&] { is_done = h == left, left -= h; });
+                    wanted = on::min(longest, h * try_step(h, [&] { is_done = h == left, left -= h; }));
                     // The first few sub-steps may be short for the sake of a brief transient.
                     goes_on = (!is_done) & (wanted * ((most_tries - tries) * (tries < 24 ? 32 : 1)) > left);
                   });
@@ -139,20 +121,18 @@ class SmoothSteps {
     const Stages stages(slope_, h, [&](const State& change) { return rates_after(change); });
     const State end = after(stages.change);
     Condition is_sound = true;
-    const State shares = array_of<count>([&](size_t i) -> Real {
+    const State aims = array_of<count>([&](size_t i) -> Real {
       const Real from = on::abs(y_[i]), to = on::abs(end[i]);
       const Real tolerated = tolerance_.absolute + tolerance_.relative * on::max(from, to);
-      // Long sub-steps come near to their aim, so that is half of the tolerance. A variable that multiplies
-      // keeps some digits however faint it is.
-      const Real aim =
-          on::where((from > 0) & (to > 2 * from), on::min(0.5 * tolerated, 0x1p-14 * to), 0.5 * tolerated);
-      const Real share = on::abs(stages.error[i]) / aim;
       // Error alone must not make an amount negative.
       const Condition slips = ((y_[i] < 0) ^ (end[i] < 0)) & (to < 8 * tolerated);
-      is_sound = is_sound & (share <= 1) & (to < infinity) & !slips;
-      return share;
+      is_sound = is_sound & (to < infinity) & !slips;
+      // A variable that multiplies keeps some digits however faint it is.
+      return on::where((from > 0) & (to > 2 * from), on::min(tolerated, 0x1p-14 * to), tolerated);
     });
-    const Real excess = std::apply([](const auto&... each) { return greatest(Real(0), each...); }, shares);
+    const State shares = stages.judge(aims, h).shares;
+    for (const Real& share : shares) is_sound = is_sound & (share <= 1);
+    const Real excess = greatest_of(shares);
     only_for(is_sound, [&] { is_sound = is_smooth_along(stages, h, excess); });
     only_for(is_sound, [&] {
       y_ = end, slope_ = stages.at_end;
@@ -183,10 +163,10 @@ class SmoothSteps {
         is_smooth = is_smooth & (low >= bounds_[i].lower) & (high <= bounds_[i].upper);
       if constexpr (std::is_same_v<Judge, UsersWord>) {
         // That word allows a pole at a bound. One that the variable leaves is a jump at the first stage,
-        // whose error is 75 times its estimate.
+        // whose error is 3 times its estimate.
         const auto avoids = [&](double bound, const Real& nearest) -> Condition {
           if (std::isinf(bound)) return true;
-          return (range - bound).is_clear_of_zero() | ((nearest == y_[i]) & (excess <= 1.0 / 75));
+          return (range - bound).is_clear_of_zero() | ((nearest == y_[i]) & (excess <= 1.0 / 3));
         };
         is_smooth = is_smooth & avoids(bounds_[i].lower, low) & avoids(bounds_[i].upper, high);
       }

@@ -5,9 +5,35 @@
 #include <array>
 #include <cmath>
 #include <cstddef>
+#include <tuple>
 #include <utility>
 
+#include "halo/lanes.hpp"
+
 namespace halo::detail {
+
+namespace on = halo::lanes;
+
+template <class Real>
+Real least(const Real& first, const auto&... rest) {
+  if constexpr (sizeof...(rest) == 0) {
+    return first;
+  } else {
+    return on::min(first, least(rest...));
+  }
+}
+template <class Real>
+Real greatest(const Real& first, const auto&... rest) {
+  if constexpr (sizeof...(rest) == 0) {
+    return first;
+  } else {
+    return on::max(first, greatest(rest...));
+  }
+}
+template <class Real, size_t count>
+Real greatest_of(const std::array<Real, count>& sizes) {
+  return std::apply([](const auto&... each) { return greatest(Real(0), each...); }, sizes);
+}
 
 /// It constructs each element in place, since on lanes an assignment is masked.
 template <size_t count>
@@ -20,7 +46,7 @@ auto array_of(const auto& value_of) {
 
 /// One sub-step of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1),
 /// 1980. Each stage is a change of the state, and the rates there. They are at 0.2, 0.3, 0.8, 8/9, 1 and 1 of
-/// `h`.
+/// `h`, and one more at 0.5. So no gap between those that count is longer than 0.3.
 template <class Real, size_t count>
 struct ExplicitStages {
   using State = std::array<Real, count>;
@@ -51,16 +77,44 @@ struct ExplicitStages {
                              2187.0 / 6784 * e[i] + 11.0 / 84 * f[i];
                     })),
         at_end(rates_after(change)),
-        error(over(h, [&](size_t i) {
-          return 71.0 / 57600 * a[i] - 71.0 / 16695 * c[i] + 71.0 / 1920 * d[i] - 17253.0 / 339200 * e[i] +
-                 22.0 / 525 * f[i] - 1.0 / 40 * at_end[i];
+        middle(rates_after(array_of<count>(
+            [&](size_t i) -> Real { return 0.5 * change[i] + 0.125 * h * (a[i] - at_end[i]); }))),
+        error(array_of<count>([&](size_t i) -> Real {
+          const Real embedded = 71.0 / 57600 * a[i] - 71.0 / 16695 * c[i] + 71.0 / 1920 * d[i] -
+                                17253.0 / 339200 * e[i] + 22.0 / 525 * f[i] - 1.0 / 40 * at_end[i];
+          const Real simpson = 1.0 / 6 * h * (a[i] + 4 * middle[i] + at_end[i]);
+          return on::abs(h * embedded) + 0.5 * on::abs(simpson - change[i]);
         })) {}
+
+  struct Judgement {
+    State shares;    ///< each variable's error, over what is tolerated
+    Real stiffness;  ///< `h` times the fastest rate at which the last stages respond to a change
+  };
+
+  /// Any one estimate of the error passes through 0 for some equations, however wrong the sub-step is. So
+  /// there are three:
+  ///
+  /// - The method's own, which hardly sees a kink or a jump.
+  /// - The difference from Simpson's rule, which does.
+  /// - The difference between the two stages at the end, if they show the sub-step to be unstable (Hairer and
+  ///   Wanner, Solving Ordinary Differential Equations II, IV.2). The others then mean nothing.
+  Judgement judge(const State& tolerated, const Real& h) const {
+    const State unit = array_of<count>([&](size_t i) -> Real { return 1 / tolerated[i]; });
+    const State response = over(h, [&](size_t i) { return on::abs(at_end[i] - f[i]) * unit[i]; });
+    const State cause =
+        array_of<count>([&](size_t i) -> Real { return on::abs(change[i] - to_f[i]) * unit[i]; });
+    const Real stiffness = greatest_of(response) / (greatest_of(cause) + 0x1p-30);
+    return {array_of<count>([&](size_t i) -> Real {
+              return error[i] * unit[i] + on::where(stiffness > 3.25, response[i], 0.0);
+            }),
+            stiffness};
+  }
 
   static State over(const Real& h, const auto& rate_of) {
     return array_of<count>([&](size_t i) -> Real { return h * rate_of(i); });
   }
 
-  State to_b, b, to_c, c, to_d, d, to_e, e, to_f, f, change, at_end, error;
+  State to_b, b, to_c, c, to_d, d, to_e, e, to_f, f, change, at_end, middle, error;
 };
 
 /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.

@@ -75,21 +75,12 @@ class OdeSteps {
   Trial explicit_step(double h) {
     const ExplicitStages<double, count> stages(slope(), h,
                                                [&](const State& change) { return rates_after(change); });
-    const State& change = stages.change;
-    State error = stages.error;
-    // The estimate holds for smooth rates. A jump or a pole between the stages makes their third divided
-    // difference several times their spread, which is then all that is known of the error. The cap only keeps
-    // the next try from being far too short.
-    for (size_t i = 0; i < count; ++i) {
-      const double a = slope_[i], b = stages.c[i], c = stages.d[i], d = stages.at_end[i];
-      const double spread = std::max({a, b, c, d}) - std::min({a, b, c, d});
-      const double third = (b - a) / 0.105 - (c - a) / 0.08 + (d - a) / 0.14;
-      const double first_turn = std::abs(stages.b[i] - a);  // beside a pole, it spoils the others
-      if (!(std::max(std::abs(third), first_turn) > 1.5 * spread)) continue;
-      const double cap = 8 * tolerated(i, std::abs(y_[i]) + std::abs(change[i]));
-      error[i] = std::max(std::abs(error[i]), std::min(h * (spread + first_turn), cap));
-    }
-    return {change, error};
+    const State end = after(stages.change);
+    const State aims =
+        array_of<count>([&](size_t i) { return tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))); });
+    const auto judged = stages.judge(aims, h);
+    stiff_trials_ += judged.stiffness > 2 ? 1 : 0;
+    return {stages.change, array_of<count>([&](size_t i) { return judged.shares[i] * aims[i]; })};
   }
 
   /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
@@ -224,6 +215,8 @@ class OdeSteps {
   void doubt_smoothness() { is_rough_ = true; }
   /// After that, no Jacobian does.
   bool has_overshot() const { return has_overshot_; }
+  /// Whether explicit sub-steps are kept short by their stability, and not by their error.
+  bool is_stiff() const { return stiff_trials_ >= 15; }
 
   void accept(const Trial& trial) {
     const State end = after(trial.change);
@@ -431,8 +424,8 @@ class OdeSteps {
       const auto smooth = Slopes<count>::if_smooth(size_of(column), y_[column], column, rates, h,
                                                    [&](double value) { return rates_with(column, value); });
       const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
-      const bool is_stiff = is_careful && h * found.slopes[column] < -4;
-      const bool is_narrow = is_stiff && bends_within_tolerance(found, rates, column);
+      const bool is_fast = is_careful && h * found.slopes[column] < -4;
+      const bool is_narrow = is_fast && bends_within_tolerance(found, rates, column);
       relaxation_[column] = is_careful && !is_narrow && found.nudge >= tolerated(column, std::abs(y_[column]))
                                 ? -found.slopes[column]
                                 : 0;
@@ -486,6 +479,7 @@ class OdeSteps {
   std::array<bool, count> rests_{};  ///< see Ratios::least_size
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
   bool follows_traces_, has_found_ratio_ = false;
+  int stiff_trials_ = 0;
   double duration_;
   Rates& rates_;
   Tolerance tolerance_;
