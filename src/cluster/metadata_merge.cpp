@@ -116,7 +116,8 @@ void take_command(RunMetadata& winner, const RunMetadata& loser, uint64_t presen
   if (takes_steps) definition.set_steps(steps);
   if (winner.phase() == RUN_FAILED || (is_done && !takes_steps)) return;
   const bool resumes = loser.phase() == RUN_ACTIVE && takes_steps;
-  const bool stops = !resumes && (is_done || (loser.phase() == RUN_STOPPED && ended_as_asked(loser)));
+  const bool is_past_last_step = loser.phase() == RUN_ACTIVE && steps < progress_of(winner);
+  const bool stops = !resumes && (is_done || ended_as_asked(loser) || is_past_last_step);
   if (!resumes && !stops) return;
   const std::optional<uint64_t> step = last_saved_step(winner);
   const bool is_unseen_result = is_done || (resumes && ended_as_asked(winner) && !has_seen_command);

@@ -101,6 +101,19 @@ class Sheet {
            (name == "X" ? std::ranges::any_of(columns_, is_x) : std::regex_match(name, numbered));
   }
 
+  /// Otherwise the column with the export's name may be meant for a field.
+  void require_export_field() const {
+    const auto has_it = [](const Kind& kind) {
+      return kind.columns.column(std::string(export_field)).has_value();
+    };
+    const auto is_it = [](const ImportOptions::FileColumn& column) { return column.name == export_field; };
+    if (std::ranges::none_of(kinds_, has_it) || std::ranges::any_of(columns_, is_it)) return;
+    throw BadInput(
+        fmt::format("the column '{0}' has an export's name. If it is the model's field, give --rename "
+                    "{0}={1}; otherwise --ignore {0}",
+                    export_column, export_field));
+  }
+
   /// A name that is spelt as any kind's column, or as the file's own, is no other name in another case.
   Role match_column(const std::string& name, bool may_be_unknown) {
     if (is_row_number_of_r(name)) return Role::row_number;
@@ -116,7 +129,10 @@ class Sheet {
     }
     if (is_known) return Role::field;
     if (boost::iequals(name, "kind")) return Role::kind;
-    if (name == export_column) return Role::export_name;
+    if (name == export_column) {
+      require_export_field();
+      return Role::export_name;
+    }
     if (may_be_index_column(name)) return Role::row_number;
     if (may_be_unknown) return Role::ignored;
     std::set<std::string> known{"kind"};

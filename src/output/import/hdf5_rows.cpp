@@ -165,9 +165,12 @@ class Hdf5Reader {
     std::vector<std::string> names = group.names();
     std::stable_partition(names.begin(), names.end(), std::not_fn(is_label));
     for (const std::string& name : names) {
-      if (name == export_column) continue;
+      const bool is_export_field = name == export_column &&
+                                   table.find(std::string(export_field)) != nullptr &&
+                                   std::ranges::count(names, export_field) == 0;
+      if (name == export_column && !is_export_field) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
-      std::optional<Target> target = columns.whole_field(name);
+      std::optional<Target> target = columns.whole_field(is_export_field ? std::string(export_field) : name);
       if (!target) target = columns.column(name);
       const auto overlaps = [&](const Target& other) {
         return other.field.offset < target->field.offset + target->field.bytes &&

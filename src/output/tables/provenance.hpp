@@ -12,6 +12,8 @@ namespace halo {
 
 /// The last column of a CSV export's agents, if they are not all of the state. No field has a keyword's name.
 inline constexpr std::string_view export_column = "export";
+/// What a model's field of that name is called.
+inline constexpr std::string_view export_field = "field.export";
 
 struct Provenance {
   struct Observed {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agents/grid_rule.hpp"
+#include "output/tables/provenance.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo {
@@ -20,7 +21,7 @@ Field field_at(const char* name, size_t offset, auto example) {
 Table table_of(Table table, size_t head_bytes, const Schema& schema) {
   table.head_fields = table.fields.size();
   table.row_bytes = head_bytes + schema.bytes;
-  std::set<std::string> columns{"kind", "x", "y", "z"};
+  std::set<std::string> columns{"kind", "x", "y", "z", std::string(export_column)};
   for (const Field& field : schema.fields) {
     if (!field.vector || field.count != 3) continue;
     for (const char axis : {'x', 'y', 'z'}) columns.insert(fmt::format("{}.{}", field.name, axis));

@@ -139,6 +139,24 @@ TEST(MetadataMerge, ARunThatWentOnPastItsStopIsStoppedAndKeepsThatStep) {
   EXPECT_THAT(stale.status(id).kept_steps(), ElementsAre(17, 40));
 }
 
+TEST(MetadataMerge, ARunThatWentOnPastALaterCommandsLastStepIsStopped) {
+  for (const bool has_reached_it : {true, false}) {
+    Line line;
+    const uint64_t id = line.submit();
+    line.save(10);
+    Line stale = line.fork();
+    line.resume(17);
+    if (has_reached_it) {
+      line.save(17);
+      line.end(RUN_DONE);
+    }
+    stale.save(40);
+    line.repair_from(stale);
+    EXPECT_EQ(line.status(id).phase(), RUN_STOPPED);
+    EXPECT_EQ(std::ranges::count(line.status(id).kept_steps(), 17), has_reached_it);
+  }
+}
+
 TEST(MetadataMerge, TheFurtherHistoryIsTakenWithTheLaterResume) {
   Line line;
   const uint64_t id = line.submit();
