@@ -105,18 +105,24 @@ void CoordinatorLink::scan_disk() {
 
 void CoordinatorLink::take_inventory() {
   const uint64_t next = inventory_.version() + 1;
-  const std::vector<Shard> held = services_.checkpoint_store.held();
-  for (auto& [name, change] : changes_) {
-    if (!change.held || std::ranges::binary_search(held, name, {}, &Shard::name)) continue;
+  // Both lists are in the order of their names.
+  auto known = changes_.begin();
+  const auto note_removed = [&](Change& change) {
+    if (!change.held) return;
     change = {next};
     inventory_.set_version(next);
+  };
+  for (Shard& shard : services_.checkpoint_store.held()) {
+    for (; known != changes_.end() && known->first < shard.name; ++known) note_removed(known->second);
+    if (known == changes_.end() || known->second.held != shard) {
+      latest_epoch_held_ = std::max(latest_epoch_held_, id_in_name(shard.name).value_or(SaveId{}).epoch);
+      known = changes_.try_emplace(known, shard.name);
+      known->second = {next, std::move(shard)};
+      inventory_.set_version(next);
+    }
+    ++known;
   }
-  for (const Shard& shard : held) {
-    if (changes_[shard.name].held == shard) continue;
-    changes_[shard.name] = {next, shard};
-    inventory_.set_version(next);
-    latest_epoch_held_ = std::max(latest_epoch_held_, id_in_name(shard.name).value_or(SaveId{}).epoch);
-  }
+  for (; known != changes_.end(); ++known) note_removed(known->second);
   const std::vector<std::string> unreadable = services_.checkpoint_store.unreadable();
   const std::string doubt = services_.checkpoint_store.doubt();
   if (next != 1 && std::ranges::equal(unreadable, inventory_.unreadable()) && doubt == inventory_.doubt())
