@@ -104,12 +104,18 @@ bool ArchiveChain::belongs(SavedRun& archive) const {
   if (!other.has_recording() || first_step_by_other_plugins(own, other) == 0) return false;
   RunIdentity::Parts parts = RunIdentity::chain();
   parts.insert(RunIdentity::Part::recording);
-  if (other.model_hash() == own.model_hash())
-    return compare(RunIdentity::of_chain(other), RunIdentity::of_chain(own), parts).is_same();
-  parts.erase(RunIdentity::Part::code);  // The job that changed the plug-in has settled that.
-  return compare(RunIdentity::of_chain(other, archive.stored_model()),
-                 RunIdentity::of_chain(own, run_.stored_model()), parts)
-      .is_same();
+  const bool has_same_plugin = other.model_hash() == own.model_hash();
+  if (!has_same_plugin) parts.erase(RunIdentity::Part::code);  // The job that changed it has settled that.
+  RunIdentity theirs =
+      has_same_plugin ? RunIdentity::of_chain(other) : RunIdentity::of_chain(other, archive.stored_model());
+  const RunIdentity ours =
+      has_same_plugin ? RunIdentity::of_chain(own) : RunIdentity::of_chain(own, run_.stored_model());
+  if (compare(theirs, ours, parts).is_same()) return true;
+  if (other.has_job_origin()) return false;
+  // A chain that goes on from a run of no job takes that run's first state for its origin.
+  theirs.import_hash = other.import_hash();
+  theirs.first_step = other.first_step();
+  return compare(theirs, ours, parts).is_same();
 }
 
 }  // namespace halo

@@ -186,16 +186,19 @@ std::string digest_of(const World& world, const std::function<Bytes()>& next_chu
   return digest.hex();
 }
 
+/// Of the files' rows with the readings of `origin`. Empty if they cannot be read so.
+std::string digest_as_export(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files,
+                             const Provenance& origin) try {
+  return digest_of(model->world,
+                   with_globals(model, origin.globals_in(model->world), chunks_of(model, files)));
+} catch (const BadInput&) {
+  return "";
+}
+
 /// Whether the files hold the state of their provenance, however they have been spelt, split or joined.
 bool hold_exported_state(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
   const std::optional<Provenance>& origin = files->provenance();
-  if (!origin || !origin->salt) return false;
-  try {
-    const auto chunks = with_globals(model, origin->globals_in(model->world), chunks_of(model, files));
-    return origin->digest == digest_of(model->world, chunks);
-  } catch (const BadInput&) {
-    return false;
-  }
+  return origin && origin->salt && origin->digest == digest_as_export(model, files, *origin);
 }
 
 }  // namespace
@@ -204,7 +207,8 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
                    Incomplete incomplete, const ImportOptions& options, const Settings& settings) {
   const World& world = model->world;
   const auto files = std::make_shared<InputFiles>(model, path, incomplete, options);
-  files->find_provenance_by_digest(step, [&] { return digest_of(world, chunks_of(model, files)); });
+  files->find_provenance_by_digest(
+      step, [&](const Provenance& origin) { return digest_as_export(model, files, origin); });
   if (!files->doubt().empty() && incomplete == Incomplete::refuse && !hold_exported_state(model, files))
     refuse_unless_as_is(incomplete, files->doubt());
   const std::optional<Provenance>& origin = files->provenance();

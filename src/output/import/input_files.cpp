@@ -83,13 +83,15 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
   if (!csv_) hdf5_rows_ = hdf5_rows(tables_, path);
 }
 
-void InputFiles::find_provenance_by_digest(uint64_t step, const std::function<std::string()>& digest) {
+void InputFiles::find_provenance_by_digest(uint64_t step,
+                                           const std::function<std::string(const Provenance&)>& digest) {
   if (!csv_ || provenance_ || step == 0) return;
-  std::string own;
+  std::map<std::string, bool> matches;  // The parts of one export have one digest.
   for (const auto& [path, provenance] : exports_beside(csv_->tables.at(Group::agents).path, "")) {
     if (provenance.step != step || !provenance.salt) continue;
-    if (own.empty()) own = digest();
-    if (provenance.digest != own) continue;
+    const auto [match, is_new] = matches.try_emplace(provenance.digest);
+    if (is_new) match->second = digest(provenance) == provenance.digest;
+    if (!match->second) continue;
     if (provenance_ && provenance_->salt != provenance.salt) return provenance_.reset();
     provenance_ = provenance;
   }

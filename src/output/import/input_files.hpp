@@ -27,8 +27,8 @@ class InputFiles {
   /// Whether a user may have taken agents out of an export. One in HDF5 has no checksum that would tell.
   bool may_lack_agents() const { return csv_ ? csv_->are_agents_edited : provenance_.has_value(); }
   /// Agents that are all of their state have no column that names their export. If they have no provenance
-  /// either, this takes one of `step` from their folder that has their digest.
-  void find_provenance_by_digest(uint64_t step, const std::function<std::string()>& digest);
+  /// either, this takes one of `step` from their folder that has their digest, with its own readings.
+  void find_provenance_by_digest(uint64_t step, const std::function<std::string(const Provenance&)>& digest);
   /// Of the contents of all files, and of the options.
   const std::string& hash() const { return hash_; }
 
