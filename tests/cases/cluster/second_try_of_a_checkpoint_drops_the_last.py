@@ -35,7 +35,7 @@ def case(folder):
     until(lambda: logged(r"step (\d+) was not saved"), 130, "failed save")
 
     stored = logged(r"step (\d+) is stored, in case")[-1]
-    until(lambda: len(logged(r"step (\d+) was not saved")) > 1, 130)
+    until(lambda: len(logged(r"step (\d+) was not saved")) > 1, 130, "second try")
     [(c.place(n) / "filler").unlink() for n in full]
     if until(lambda: any(step < stored for step in logged(r"begins at step (\d+)")[epochs:]), 15):
         return f"step {stored} was stored, and the run is back at step 0"
