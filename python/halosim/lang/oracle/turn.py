@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import inspect
+import itertools
 import math
 from typing import TYPE_CHECKING, Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import Id, fields_of
+from halosim.lang.fields import Id, fields_of, missed_by_search
 from halosim.lang.numbers import Vec3, Vector, dot, f32, length, narrow
 from halosim.lang.oracle.streams import Stream
 from halosim.lang.records import Message, Record, overwritten, stored
@@ -50,10 +51,12 @@ class Turn:
     def __init__(self, run: Interpreted, shown: Shown, key: int, inbox: list[Message]) -> None:
         self.run, self.shown, self.stream, self.inbox = run, shown, Stream(shown["id"], key), inbox
         self.position = self.target = shown["position"]
-        self.is_dead, self.sent, self.has_used_library = False, 0, False
+        self.is_dead, self.sent, self.recorded, self.has_used_library = False, 0, 0, False
         self.lent: list[Record] = []  # the fields that a library has changed, which it knows by their places
 
     def near(self, kind: type[Agent], within: float | None) -> list[tuple[Shown, Vec3]]:
+        if kind not in self.run.model.kinds:
+            raise TypeError(f"one of the model's `kinds` is needed here, and not {kind.__name__}")
         radius, found = self.run.world.radius, []
         reach = radius if within is None else float(within)
         if not 0 <= reach <= radius:
@@ -68,6 +71,8 @@ class Turn:
     def neighbours(self, among: Any, within: float | None) -> list[Seen]:
         if isinstance(among, Subpopulation):
             return [other for other in self.neighbours(among._kind, within) if among._test(other)]
+        if missed := missed_by_search(among, self.run.model.kinds):
+            raise TypeError(missed)
         return [Seen(*each) for each in self.near(among, within)]
 
     def follow(self, link: Id) -> Seen | None:
@@ -75,7 +80,9 @@ class Turn:
             return None
         longest = self.run.world._longest_links.get(self.shown["<kind>"], math.inf)
         for kind in self.run.model.kinds:
-            for other in self.neighbours(kind, None) if kind.__name__ in link.kinds else ():
+            for other in itertools.starmap(
+                Seen, self.near(kind, None) if kind.__name__ in link.kinds else ()
+            ):
                 if other.id == link and dot(other.offset, other.offset) <= longest * longest:
                     return other
         raise LookupError("a link has broken")
@@ -87,7 +94,10 @@ class Turn:
         self.sent += 1
 
     def record(self, table: str, row: Record) -> None:
-        self.run.events[table].append((self.run.steps + 1, self.stream.owner, stored(type(row), row)))
+        copy = stored(type(row), row)
+        self.run.events[table].append((self.run.steps + 1, self.stream.owner, copy))
+        self.run.rows.append((table, self.shown, self.recorded, copy))
+        self.recorded += 1
 
     def give_birth(self, child: Agent, place: Vec3) -> Id:
         return self.run.add(child, self.stream.child(), place, self.shown)
