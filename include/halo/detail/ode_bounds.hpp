@@ -2,6 +2,9 @@
 //
 // No sampling finds every pole. But a variable must land on 0 before it changes its sign, however narrow a
 // pole there is, and doubles are dense at 0. So near a bound, what is integrated is the distance to it.
+//
+// A bound is an event. A sub-step ends where a variable reaches one, and where the rate of one that is held
+// there turns inwards.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +18,36 @@
 #include "halo/detail/ode_settings.hpp"
 
 namespace halo::detail {
+
+/// How a variable would go through a sub-step if no bound held it: the cubic that has its rates at both ends.
+class Course {
+ public:
+  /// `first` and `last` are by how much the rates at the ends would exceed `change`, over the whole sub-step.
+  Course(double change, double first, double last)
+      : linear_(change + first), square_(-2 * first - last), cube_(first + last) {}
+
+  /// The share of the sub-step just after it first turns back by more than `slack`, at or near a bound; or 1.
+  /// `depth_after` says how far beyond the bounds a change leads.
+  double share_to_turn(const auto& depth_after, double slack) const {
+    const double root = std::sqrt(square_ * square_ - 3 * cube_ * linear_);
+    const double sum = -(square_ < 0 ? square_ - root : square_ + root);
+    std::array turns{sum / (3 * cube_), linear_ / sum, 1.0};
+    for (double& turn : turns) turn = turn >= 0 && turn < 1 ? turn : 1;
+    if (turns[1] < turns[0]) std::swap(turns[0], turns[1]);
+    for (size_t i = 0; i < 2; ++i) {
+      const double turn = turns[i];
+      // The cubic may be off by a small share of its bend.
+      if (std::abs(at(turns[i + 1]) - at(turn)) > slack && depth_after(at(turn)) > -root / 16)
+        return turn + std::min(std::sqrt(slack / (2 * root)), (1 - turn) / 2);
+    }
+    return 1;
+  }
+
+ private:
+  double at(double share) const { return share * (linear_ + share * (square_ + share * cube_)); }
+
+  double linear_, square_, cube_;
+};
 
 /// The model's rates as a function of *places*. A variable's place is its distance from a bound, in a unit of
 /// its own, if that bound is near. Otherwise it is the variable itself.
@@ -66,6 +99,12 @@ class BoundedRates {
   double trespass(size_t i, double place) const {
     return std::max(axes_[i].least - place, place - axes_[i].most);
   }
+
+  /// Whether a variable at that place is on a bound, and its rate leads outwards.
+  bool presses(size_t i, double place, double rate) const {
+    return (place <= axes_[i].least && rate < 0) || (place >= axes_[i].most && rate > 0);
+  }
+  bool has_room(size_t i) const { return axes_[i].least < axes_[i].most; }
 
   /// After a sub-step. Returns whether the place has been put on its bound, or is now measured otherwise.
   bool settle(size_t i, double& place) {
@@ -142,14 +181,10 @@ class BoundedRates {
                       bounds_[i].upper);
   }
 
-  /// Beyond a bound the rates are as on it. No rate leads outwards from there.
+  /// Beyond a bound the rates are as on it. One that leads outwards is not cut, so that its error is seen.
   [[gnu::noinline]] State rates_near_bounds(const State& places) const {
     State rates = rates_between_doubles(places);
-    for (size_t i = 0; i < count; ++i) {
-      const Axis& axis = axes_[i];
-      rates[i] *= axis.per_unit;
-      if ((places[i] <= axis.least && rates[i] < 0) || (places[i] >= axis.most && rates[i] > 0)) rates[i] = 0;
-    }
+    for (size_t i = 0; i < count; ++i) rates[i] *= axes_[i].per_unit;
     return rates;
   }
 
@@ -189,9 +224,8 @@ class BoundedRates {
     bool stays = false;
     for (size_t i = 0; i < count; ++i) {
       if (inside[i] == values[i]) continue;
-      const bool presses = beside[i] * axes_[i].unit < 0;
-      rates[i] = presses ? 0 : beside[i];
-      stays |= presses;
+      rates[i] = beside[i];
+      stays |= beside[i] * axes_[i].unit < 0;
     }
     for (size_t i = 0; i < count && !stays; ++i) rates[i] = std::isnan(rates[i]) ? beside[i] : rates[i];
     return rates;

@@ -3,8 +3,8 @@
 // A formula can change abruptly only where a divisor, or the argument of a root or a logarithm, is near 0;
 // where a condition turns; where the argument of exp, tanh or a wave sweeps a wide range; or where a product
 // of many factors does. Each operation
-// tests that of its own operands, so no width of a pole or a dip is too small. Ends are not rounded outwards,
-// since the box has a margin that is far wider than that.
+// tests that of its own operands, so no width of a pole or a dip is too small. The ends hold every value
+// that is not NaN, also where the formula is rough. They are rounded as those values are, and not outwards.
 #pragma once
 
 #include <algorithm>
@@ -20,8 +20,8 @@ using ConditionOf = decltype(Real() < 0);
 template <class Real>
 struct Interval {
   Real low, high;
-  ConditionOf<Real> is_smooth;  ///< otherwise the ends mean nothing
-  int factors = 1;              ///< at most so many untested ranges have been multiplied to give it
+  ConditionOf<Real> is_smooth;
+  int factors = 1;  ///< at most so many untested ranges have been multiplied to give it
 
   Interval(const Real& low, const Real& high, const ConditionOf<Real>& is_smooth, int factors = 1)
       : low(low), high(high), is_smooth(is_smooth), factors(factors) {}
@@ -31,19 +31,34 @@ struct Interval {
 
   static Interval between(const Real& one, const Real& other, const ConditionOf<Real>& is_smooth,
                           int factors = 1) {
-    return {halo::lanes::min(one, other), halo::lanes::max(one, other), is_smooth, factors};
+    const auto number = [](const Real& end) -> Real {
+      return halo::lanes::where(end == end, end, 0.0);
+    };  // 0 * inf
+    const Real first = number(one), second = number(other);
+    return {halo::lanes::min(first, second), halo::lanes::max(first, second), is_smooth, factors};
   }
 
   /// A product of a few factors is smooth at 0 too. One of many, such as (1 - x * x)^500, can be a pulse.
   Interval as_product_of(int count) const {
-    return count <= 32 ? Interval(low, high, is_smooth, count) : Interval(low, high, is_clear_of_zero());
+    return count <= 32 ? Interval(low, high, is_smooth, count) : Interval(low, high, is_steady());
   }
 
   /// Whether 0 is at least half of the width away.
   ConditionOf<Real> is_clear_of_zero() const {
     return is_smooth & (((low > 0) & (high <= 3 * low)) | ((high < 0) & (low >= 3 * high)));
   }
-  ConditionOf<Real> is_narrower_than(double width) const { return is_smooth & (high - low <= width); }
+  /// Whether a root or a quotient of it is smooth. That of a constant is, as for a substance that is absent.
+  ConditionOf<Real> is_steady() const { return is_clear_of_zero() | (low == high); }
+  ConditionOf<Real> is_narrower_than(double width) const {
+    return (is_smooth & (high - low <= width)) | (low == high);
+  }
+
+  /// This, or all numbers where it has a pole.
+  Interval or_all_if(const ConditionOf<Real>& has_pole) const {
+    return {halo::lanes::where(has_pole, -infinity, low), halo::lanes::where(has_pole, infinity, high),
+            is_smooth, factors};
+  }
+  ConditionOf<Real> passes_zero() const { return (low <= 0) & (high >= 0) & (low < high); }
 
   operator double() const {  // NOLINT(google-explicit-constructor): it exists for its message
     static_assert(
@@ -131,7 +146,7 @@ template <class A, class B>
 requires WithInterval<A, B> IntervalFor<A, B>
 operator/(const A& a, const B& b) {
   if constexpr (IsInterval<B>) {
-    return a * B(1 / b.high, 1 / b.low, b.is_clear_of_zero());
+    return a * B(1 / b.high, 1 / b.low, b.is_steady()).or_all_if(b.passes_zero());
   } else {
     return A::between(a.low / b, a.high / b, a.is_smooth, a.factors);
   }
@@ -158,8 +173,7 @@ template <class A, class B>
 requires WithInterval<A, B>
 auto operator<(const A& first, const B& second) {
   const IntervalFor<A, B> a(first), b(second);
-  return Verdict<decltype(a.low)>(a.high < b.low,
-                                  a.is_smooth & b.is_smooth & ((a.high < b.low) | (a.low >= b.high)));
+  return Verdict<decltype(a.low)>(a.high < b.low, (a.high < b.low) | (a.low >= b.high));
 }
 template <class A, class B>
 requires WithInterval<A, B>
@@ -185,9 +199,12 @@ namespace halo::lanes {
 template <class Real, detail::Quantity A, detail::Quantity B>
 detail::Interval<Real> where(const detail::Verdict<Real>& which, const A& if_so, const B& if_not) {
   const detail::Interval<Real> yes(if_so), no(if_not);
-  return {lanes::where(which.holds, yes.low, no.low), lanes::where(which.holds, yes.high, no.high),
-          detail::ConditionOf<Real>(which.is_sure & lanes::where(which.holds, yes.is_smooth, no.is_smooth)),
-          std::max(yes.factors, no.factors)};
+  return {
+      lanes::where(which.is_sure, lanes::where(which.holds, yes.low, no.low), lanes::min(yes.low, no.low)),
+      lanes::where(which.is_sure, lanes::where(which.holds, yes.high, no.high),
+                   lanes::max(yes.high, no.high)),
+      detail::ConditionOf<Real>(which.is_sure & lanes::where(which.holds, yes.is_smooth, no.is_smooth)),
+      std::max(yes.factors, no.factors)};
 }
 template <class A, class B>
 requires detail::WithInterval<A, B>
@@ -197,10 +214,15 @@ auto where(const detail::lanes::Number auto& which, const A& yes, const B& no) {
 
 template <class A, class B>
 requires detail::WithInterval<A, B>
-auto min(const A& a, const B& b) { return lanes::where(b < a, b, a); }
+auto min(const A& first, const B& second) {
+  const detail::IntervalFor<A, B> a(first), b(second), either = lanes::where(b < a, b, a);
+  return detail::IntervalFor<A, B>(either.low, lanes::min(a.high, b.high), either.is_smooth, either.factors);
+}
 template <class A, class B>
 requires detail::WithInterval<A, B>
-auto max(const A& a, const B& b) { return lanes::where(a < b, b, a); }
+auto max(const A& a, const B& b) {
+  return -lanes::min(-detail::IntervalFor<A, B>(a), -detail::IntervalFor<A, B>(b));
+}
 template <detail::Quantity A, detail::Quantity B, detail::Quantity C>
 requires(detail::IsInterval<A> || detail::IsInterval<B> ||
          detail::IsInterval<C>) auto clamp(const A& value, const B& low, const C& high) {
@@ -211,28 +233,30 @@ namespace only_by_name {
 
 template <class Real>
 detail::Interval<Real> abs(const detail::Interval<Real>& a) {
-  return lanes::where(a < 0, -a, a);
+  const detail::Interval<Real> either = lanes::where(a < 0, -a, a);
+  return {lanes::max(either.low, 0), either.high, either.is_smooth, either.factors};
 }
 
-// Each of these rises with its argument.
-#define HALO_DETAIL_RISING(name, ...)                                      \
-  template <class Real>                                                    \
-  detail::Interval<Real> name(const detail::Interval<Real>& a) {           \
-    return detail::Interval<Real>(name(a.low), name(a.high), __VA_ARGS__); \
+// Each of these rises with its argument, from the `least` that it takes.
+#define HALO_DETAIL_RISING(name, least, ...)                                                       \
+  template <class Real>                                                                            \
+  detail::Interval<Real> name(const detail::Interval<Real>& a) {                                   \
+    return detail::Interval<Real>(name(lanes::max(a.low, least)), name(lanes::max(a.high, least)), \
+                                  __VA_ARGS__);                                                    \
   }
-HALO_DETAIL_RISING(sqrt, a.is_clear_of_zero() & (a.low > 0))
-HALO_DETAIL_RISING(cbrt, a.is_clear_of_zero())
-HALO_DETAIL_RISING(log, a.is_clear_of_zero() & (a.low > 0))
-HALO_DETAIL_RISING(log1p, (a + 1).is_clear_of_zero() & (a.low > -1))
-HALO_DETAIL_RISING(exp, a.is_narrower_than(2) | (a.is_smooth & (a.high < -750)))
-HALO_DETAIL_RISING(expm1, a.is_narrower_than(2) | (a.is_smooth & (a.high < -40)))
-HALO_DETAIL_RISING(tanh, a.is_narrower_than(1) | (a.is_smooth & ((a.low > 20) | (a.high < -20))))
+HALO_DETAIL_RISING(sqrt, 0, a.is_steady() & (a.low >= 0))
+HALO_DETAIL_RISING(cbrt, -detail::infinity, a.is_steady())
+HALO_DETAIL_RISING(log, 0, a.is_steady() & (a.low >= 0))
+HALO_DETAIL_RISING(log1p, -1, (a + 1).is_steady() & (a.low >= -1))
+HALO_DETAIL_RISING(exp, -detail::infinity, a.is_narrower_than(2) | (a.high < -750))
+HALO_DETAIL_RISING(expm1, -detail::infinity, a.is_narrower_than(2) | (a.high < -40))
+HALO_DETAIL_RISING(tanh, -detail::infinity, a.is_narrower_than(1) | (a.low > 20) | (a.high < -20))
 #undef HALO_DETAIL_RISING
 
 template <class Real>
 detail::Interval<Real> sin(const detail::Interval<Real>& a) {
   const Real half = 0.5 * (a.high - a.low), middle = sin(a.low + half);
-  return {lanes::max(middle - half, -1), lanes::min(middle + half, 1), a.is_narrower_than(2)};
+  return {lanes::max(-1, middle - half), lanes::min(1, middle + half), a.is_narrower_than(2)};
 }
 template <class Real>
 detail::Interval<Real> cos(const detail::Interval<Real>& a) {
@@ -247,12 +271,15 @@ requires detail::WithInterval<A, B> detail::IntervalFor<A, B> pow(const A& base,
   } else {
     using Real = decltype(base.low);
     const Real power = exponent;
-    const A ends = A::between(pow(base.low, power), pow(base.high, power), true);
-    const auto is_whole = (power + 0x1p52 - 0x1p52 == power) & (power >= 0) & (power <= 8);
-    const auto is_gentle = base.is_clear_of_zero() & (base.low > 0) & (ends.high <= 8 * ends.low);
-    const Real low =
-        lanes::where((base.low < 0) & (base.high > 0) & (power > 0), lanes::min(ends.low, 0), ends.low);
-    return A(low, ends.high, (base.is_smooth & is_whole) | is_gentle).as_product_of(8 * base.factors);
+    const auto is_whole = abs(power) + 0x1p52 - 0x1p52 == abs(power);
+    const Real least = lanes::where(is_whole, base.low, lanes::max(base.low, 0));
+    const A ends = A::between(pow(least, power), pow(base.high, power), true);
+    const auto is_small = base.is_smooth & is_whole & (power >= 0) & (power <= 8);
+    const auto is_gentle = base.is_steady() & (base.low >= 0) & (ends.high <= 8 * ends.low);
+    const Real low = lanes::where(base.passes_zero() & (power > 0), lanes::min(ends.low, 0), ends.low);
+    return A(low, ends.high, is_small | is_gentle)
+        .or_all_if(base.passes_zero() & (least < 0) & (power < 0))
+        .as_product_of(8 * base.factors);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <limits>
 #include <numeric>
 #include <optional>
@@ -26,13 +27,17 @@ concept HasRanges = requires(Rates& rates, const State& state) {
   rates.between(state, state);
 };
 
+enum class Dip : uint8_t { none, found, unknown };
+
 /// The straight way of a sub-step.
 template <size_t count, class Rates>
 class RangesOnWay {
  public:
   using State = std::array<double, count>;
 
-  RangesOnWay(Rates& rates, const State& start, const State& end) : rates_(rates), start_(start), end_(end) {}
+  /// No dip is sought within `small` of 0, where every variable lands anyway.
+  RangesOnWay(Rates& rates, const State& start, const State& end, const State& small)
+      : rates_(rates), start_(start), end_(end), small_(small) {}
 
   /// The share of the way that ends just behind its first kink, jump or pole. It is 1 if there is none but
   /// at the ends, or if the way is rough from its start on, as it is for a variable that rests at a pole.
@@ -53,42 +58,55 @@ class RangesOnWay {
 
   /// Whether a variable leaps over a dip in its own rate. The floor of a dip may be smooth, so smooth rates
   /// are looked at too if `is_near_dip`. `noise` has the rounding error of each rate.
-  [[gnu::noinline]] bool passes_dip(bool is_near_dip, const State& noise) {
+  [[gnu::noinline]] Dip dip(bool is_near_dip, const State& noise) {
     const auto ranges = rates_.between(start_, end_);
     for (size_t i = 0; i < count; ++i) {
-      if ((is_near_dip || !ranges[i].is_smooth) && has_dip(i, noise[i], ranges[i].is_smooth)) return true;
+      if (start_[i] == end_[i] || (ranges[i].is_smooth && !is_near_dip)) continue;
+      const Limits limits{limit_for(start_, i, noise[i], ranges[i].is_smooth),
+                          limit_for(end_, i, noise[i], ranges[i].is_smooth)};
+      if (limits == Limits{standing, standing}) continue;
+      if (slower_than(limits, i)) return Dip::found;
+      if (halvings_left_ == 0 && !ranges[i].is_smooth) return Dip::unknown;
     }
-    return false;
+    return Dip::none;
   }
 
   /// The first place at which that variable does not go on, if its rate is exactly 0 there.
   std::optional<double> standstill(size_t own) {
-    const std::optional<double> place = slower_than(std::numeric_limits<double>::min(), own);
+    const std::optional<double> place = slower_than({standing, standing}, own);
     return place && speed(start_, own, *place) == 0 && speed(end_, own, *place) == 0 ? place : std::nullopt;
   }
 
  private:
-  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back.
-  bool has_dip(size_t own, double noise, bool is_smooth) {
-    const double first = speed(start_, own, start_[own]), last = speed(start_, own, end_[own]);
+  /// Speeds: for the other variables as they start, and as they end.
+  using Limits = std::array<double, 2>;
+  static constexpr double standing = std::numeric_limits<double>::min();
+
+  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back. If
+  /// nothing drives it to the end, as before a drive sets in, it is any place at which it does not go on.
+  double limit_for(const State& others, size_t own, double noise, bool is_smooth) const {
+    const double first = speed(others, own, start_[own]), last = speed(others, own, end_[own]);
     // At a balance the signs are rounding error. But a variable creeps just as near to the tip of a notch.
     const double doubt = is_smooth || !(first > 0) ? noise : 0;
-    return last > doubt && rates_.between(start_, start_)[own].is_smooth &&
-           slower_than(std::max(std::min(first, last), 0.0) / 2 - doubt, own);
+    return last > doubt ? std::max(std::min(first, last), 0.0) / 2 - doubt : standing;
   }
 
   /// The place must stay put: one that moves can overtake the variable, and then has to be passed.
-  std::optional<double> slower_than(double low, size_t own) {
-    const auto is_clear = [&](double from, double to) {
-      const Interval<double> speeds =
-          way(own) * rates_.between(with(start_, own, from), with(start_, own, to))[own];
-      return speeds.is_smooth && speeds.low >= low;
-    };
+  std::optional<double> slower_than(const Limits& limits, size_t own) {
     const auto is_slower = [&](double from, double to) {
       const double middle = std::midpoint(from, to);
-      return speed(start_, own, middle) < low && speed(end_, own, middle) < low;
+      return speed(start_, own, middle) < limits[0] && speed(end_, own, middle) < limits[1];
     };
-    halvings_left_ = 2048;  // the flank of exp(-x * x) alone has 500 smooth stretches
+    const auto is_clear = [&](double from, double to) {
+      const auto is_clear_for = [&](const State& others, double limit) {
+        const Interval<double> speeds =
+            way(own) * rates_.between(with(others, own, from), with(others, own, to))[own];
+        return speeds.low >= std::min(limit / 2, 2 * limit);  // ranges are too wide, so this leaves room
+      };
+      return std::max(std::abs(from), std::abs(to)) <= small_[own] || is_clear_for(end_, limits[1]) ||
+             is_clear_for(start_, limits[0]);
+    };
+    halvings_left_ = 512;
     return find(start_[own], end_[own], is_clear, is_slower);
   }
 
@@ -115,7 +133,7 @@ class RangesOnWay {
   }
 
   Rates& rates_;
-  State start_, end_;
+  State start_, end_, small_;
   int halvings_left_ = 0;
 };
 

@@ -75,9 +75,7 @@ class OdeSteps {
   Trial explicit_step(double h) {
     const ExplicitStages<double, count> stages(slope(), h,
                                                [&](const State& change) { return rates_after(change); });
-    const State end = after(stages.change);
-    const State aims =
-        array_of<count>([&](size_t i) { return tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))); });
+    const State aims = array_of<count>([&](size_t i) { return tolerated_over(i, stages.change[i]); });
     const auto judged = stages.judge(aims, h);
     stiff_trials_ += judged.stiffness > 2 ? 1 : 0;
     return {stages.change, array_of<count>([&](size_t i) { return judged.shares[i] * aims[i]; })};
@@ -111,7 +109,7 @@ class OdeSteps {
       for (size_t i = 0; i < count; ++i)
         trial.error[i] = std::max(trial.error[i], std::abs(trial.change[i] - before[i]));
       if constexpr (has_bounds<Rates>) {
-        if (!way && leaves_bound(trial, own, h)) continue;
+        if (!way && leaves_balance(trial, own, h)) continue;
       }
       if constexpr (HasRanges<Rates, State>) {
         if (!way && lands_in_notch(trial, own, h)) continue;
@@ -125,12 +123,10 @@ class OdeSteps {
 
   /// The worst error, over what is tolerated. It is infinite if any number is not finite.
   double excess(const Trial& trial) const {
-    const State end = after(trial.change);
     double worst = 0;
     for (size_t i = 0; i < count; ++i) {
-      if (!std::isfinite(end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
-      worst = std::max(worst,
-                       std::abs(trial.error[i]) / tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))));
+      if (!std::isfinite(y_[i] + trial.change[i] + trial.error[i])) return infinity;
+      worst = std::max(worst, std::abs(trial.error[i]) / tolerated_over(i, trial.change[i]));
     }
     return worst;
   }
@@ -157,25 +153,26 @@ class OdeSteps {
     return least;
   }
 
-  /// A variable can reach a bound and turn back between two stages, and would then not be held there. If one
-  /// turns in this trial, and its first rate could take it to a bound, this gives the time of the turn;
-  /// otherwise `h`. A stiff rate can seem to turn where the variable hardly moves, so that is tried first.
+  /// A bound holds a variable only until its rate turns, whether it rests there or only brushes it. If that
+  /// happens within this trial, this gives the time of the turn; otherwise `h`.
   double time_to_turn(const Trial& trial, double h, bool is_explicit) {
+    double share = 1;
     if constexpr (has_bounds<Rates>) {
-      const State first = slope();
       std::optional<State> last;
       for (size_t i = 0; i < count; ++i) {
-        const double slack = tolerated(i, std::abs(y_[i]));
-        if (!(rates_.trespass(i, y_[i] + h * first[i]) > slack)) continue;
+        const double change = trial.change[i], reach = std::abs(h * slope_[i]) + std::abs(change);
+        const auto depth_after = [&](double way) {
+          return is_held_[i] ? infinity : rates_.trespass(i, y_[i] + way);
+        };
+        if (!rates_.has_room(i) || !(std::max(depth_after(reach), depth_after(-reach)) > 0)) continue;
         if (!last) last = rates_after(trial.change);
-        if (!(first[i] * (*last)[i] < 0)) continue;
-        const double turn = h * (first[i] / (first[i] - (*last)[i])), way = first[i] > 0 ? 1 : -1;
-        const Trial part = is_explicit ? explicit_step(turn) : implicit_step(turn);
-        if (excess(part) > 1 || way * part.change[i] > std::max(way * trial.change[i], 0.0) + slack)
-          return turn;
+        // A stiff variable's rate says little of where it is heading.
+        const double trust = is_explicit ? 1 : 1 / (1 + h * std::abs(own_slopes_[i]));
+        const Course course(change, trust * (h * slope_[i] - change), trust * (h * (*last)[i] - change));
+        share = std::min(share, course.share_to_turn(depth_after, tolerated(i, std::abs(y_[i]))));
       }
     }
-    return h;
+    return h * share;
   }
 
   /// Whether the straight line to the trial's end passes a spike, or takes a variable to where its own move
@@ -194,10 +191,13 @@ class OdeSteps {
     });
     RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise, harmless);
     bool is_too_far = way.has_spike() || lands_too_far(trial, noise, harmless);
-    if constexpr (HasRanges<Rates, State>)
-      is_too_far = is_too_far || ranges_along(trial).passes_dip(has_overshot_, noise);
+    if constexpr (HasRanges<Rates, State>) {
+      const Dip dip = is_too_far ? Dip::none : ranges_along(trial).dip(has_overshot_, noise);
+      if (dip == Dip::unknown) return true;
+      is_too_far |= dip == Dip::found;
+    }
     for (size_t i = 0; i < count && !is_too_far; ++i) {
-      if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
+      if (is_held_[i] || !way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
       const State others =
           each([&](size_t j) { return j != i && trial.change[j] * slope_[j] > 0 ? trial.change[j] : 0; });
       is_too_far = rates_after(others)[i] * slope_[i] > 0;
@@ -207,7 +207,7 @@ class OdeSteps {
   }
 
   RangesOnWay<count, Rates> ranges_along(const Trial& trial) const {
-    return {rates_, y_, after(trial.change)};
+    return {rates_, y_, after(trial.change), absolute_};
   }
 
   /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
@@ -219,11 +219,17 @@ class OdeSteps {
   bool is_stiff() const { return stiff_trials_ >= 15; }
 
   void accept(const Trial& trial) {
-    const State end = after(trial.change);
+    const State start = y_, end = after(trial.change);
+    State next = each([&](size_t i) { return is_past_zero(i, end[i]) ? 0 : end[i]; });
     for (size_t i = 0; i < count; ++i) {
-      const bool lands = is_past_zero(i, end[i]);
-      carried_[i] = lands ? 0 : (carried_[i] + trial.change[i]) - (end[i] - y_[i]);
-      y_[i] = lands ? 0 : end[i];
+      if (std::abs(next[i]) < std::min(std::abs(start[i]), next_to_hole) && !ratios_.has(i))
+        next[i] = clear_of_hole(
+            rates_, [&](const State& at) { return rates_at(at); }, next, i, start[i]);
+      carried_[i] =
+          next[i] != end[i] || is_held_[i] ? 0 : (carried_[i] + trial.change[i]) - (end[i] - start[i]);
+    }
+    y_ = next;
+    for (size_t i = 0; i < count; ++i) {
       if constexpr (has_bounds<Rates>) {
         if (rates_.settle(i, y_[i])) carried_[i] = 0, holes_[i] = hole_for(i);
       }
@@ -289,12 +295,17 @@ class OdeSteps {
 
   double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
 
+  double tolerated_over(size_t i, double change) const {
+    return tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change)));
+  }
+
   double hole_for(size_t i) const { return y_[i] == 0 ? 0 : tolerance_.absolute + 0x1p-30 * std::abs(y_[i]); }
 
   [[gnu::noinline]] State rates_at(const State& state) const {
     for (size_t i = 0; i < count; ++i) {
       if (!(std::abs(state[i]) < holes_[i])) continue;
-      if (const std::optional<State> bridged = bridge_hole(rates_, state, i, holes_[i])) return *bridged;
+      if (const std::optional<State> bridged = bridge_hole(rates_, state, i, tolerance_.absolute, holes_[i]))
+        return *bridged;
     }
     const State rates = rates_(state);
     return array_of<count>(
@@ -302,7 +313,11 @@ class OdeSteps {
   }
 
   const State& slope() {
-    if (!std::exchange(has_slope_, true)) slope_ = rates_at(y_);
+    if (std::exchange(has_slope_, true)) return slope_;
+    slope_ = rates_at(y_);
+    if constexpr (has_bounds<Rates>) {
+      for (size_t i = 0; i < count; ++i) is_held_[i] = rates_.presses(i, y_[i], slope_[i]);
+    }
     return slope_;
   }
 
@@ -313,17 +328,21 @@ class OdeSteps {
   }
 
   State after(const State& change) const {
-    return array_of<count>([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
+    return array_of<count>([&](size_t i) { return is_held_[i] ? y_[i] : y_[i] + (carried_[i] + change[i]); });
   }
 
   /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
-  /// in.
+  /// in, or else a number next to it.
   [[gnu::noinline]] State plain_rates_after(const State& change) const {
-    const State stage = after(change), rates = rates_at(stage);
-    if (!has_nan(rates)) return rates;
-    const State raised = each([&](size_t i) { return y_[i] >= 0 && stage[i] < 0 ? 0 : stage[i]; });
-    const State at_zero = rates_at(raised);
-    return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
+    const State stage = after(change);
+    State rates = rates_at(stage);
+    for (const double floor : {0.0, next_to_hole}) {
+      if (!has_nan(rates)) break;
+      const State raised = rates_at(
+          each([&](size_t i) { return y_[i] >= 0 && stage[i] <= 0 ? std::min(floor, y_[i]) : stage[i]; }));
+      rates = each([&](size_t i) { return std::isnan(rates[i]) ? raised[i] : rates[i]; });
+    }
+    return rates;
   }
 
   /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
@@ -333,8 +352,8 @@ class OdeSteps {
                                         State& change) const {
     const size_t own = narrow.variable;
     const double reach = 16 * tolerated(own, std::abs(y_[own]));
-    // Behind a pole the rate leads outwards again, and its fall to 0 at a bound would pass for the balance.
-    // So that counts only if the variable rests at the bound, and has no balance before it.
+    // Behind a pole the rate leads outwards again. So the search goes as far as a bound only if the variable
+    // rests there, and has no balance before it.
     if constexpr (has_bounds<Rates>) {
       const double room = -std::max(rates_.trespass(own, y_[own]), rates_.trespass(own, after(change)[own]));
       const auto way =
@@ -368,17 +387,21 @@ class OdeSteps {
     return (*share - here) * reach;
   }
 
-  /// A variable rests beside its bound, and then its rate turns inwards. The Jacobian still has the steep
-  /// slope there, and would hold it for ever. So the trial ends a little inside, if the rate leads on from
-  /// there.
-  bool leaves_bound(Trial& trial, size_t own, double h) const {
-    State change = trial.change;
-    change[own] = absolute_[own] / 1024;
-    if (!rates_.is_from_bound(own) || y_[own] > change[own]) return false;
-    const State rates = plain_rates_after(change);
-    if (!(rates[own] > 0)) return false;
-    end_at(change, rates, h, trial);
-    return true;
+  /// A variable rests beside its bound, and then its balance goes. The Jacobian still has the steep slope
+  /// there, and would hold it for ever. So the trial ends a little inside, or on the bound, if the rate leads
+  /// on that way.
+  bool leaves_balance(Trial& trial, size_t own, double h) const {
+    const double inside = absolute_[own] / 1024;
+    if (!rates_.is_from_bound(own) || y_[own] > inside) return false;
+    for (const double move : {inside, -(y_[own] + carried_[own])}) {
+      State change = trial.change;
+      change[own] = move;
+      const State rates = plain_rates_after(change);
+      if (!(move > 0 ? rates[own] > 0 : rates[own] <= 0)) continue;
+      end_at(change, rates, h, trial);
+      return true;
+    }
+    return false;
   }
 
   /// At the tip of a notch the rate only touches 0, which is no balance. So the trial ends on the tip.
@@ -421,6 +444,10 @@ class OdeSteps {
     narrows_.clear();
     const bool is_careful = std::exchange(is_rough_, false) || has_overshot_;
     for (size_t column = 0; column < count; ++column) {
+      if (is_held_[column]) {
+        matrix[column][column] = 2 / h, relaxation_[column] = own_slopes_[column] = 0;
+        continue;
+      }
       const auto smooth = Slopes<count>::if_smooth(size_of(column), y_[column], column, rates, h,
                                                    [&](double value) { return rates_with(column, value); });
       const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
@@ -429,6 +456,7 @@ class OdeSteps {
       relaxation_[column] = is_careful && !is_narrow && found.nudge >= tolerated(column, std::abs(y_[column]))
                                 ? -found.slopes[column]
                                 : 0;
+      own_slopes_[column] = found.slopes[column];
       if (is_narrow) narrows_.push_back({column, found});
       for (size_t row = 0; row < count; ++row) {
         matrix[row][column] = -found.slopes[row];
@@ -472,11 +500,14 @@ class OdeSteps {
   State slope_{};  ///< the rates at `y_`, if `has_slope_`
   State noise_{};  ///< their rounding error, as the last Jacobian shows it
   State relaxation_{};  ///< likewise: how fast each returns to its balance, if its rate is straight there
+  State own_slopes_{};  ///< likewise: its diagonal
   std::vector<Narrow> narrows_;  ///< likewise
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance
   Ratios<count> ratios_;
   std::array<bool, count> rests_{};  ///< see Ratios::least_size
+  /// On a bound for the whole sub-step. Its change is what the bound takes away, and has an error like any.
+  std::array<bool, count> is_held_{};
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
   bool follows_traces_, has_found_ratio_ = false;
   int stiff_trials_ = 0;

@@ -211,7 +211,7 @@ TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {
   });
 }
 
-TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
+TEST(IntegrateAFormula, AnIntervalHoldsEveryValue) {
   int smooth = 0;
   for_drawn_powers(3000, [&](auto power) {
     const auto signed_power = [&] { return power(-1, 0.7) - power(-1, 0.3); };
@@ -241,6 +241,12 @@ TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
                         lanes::pow(a, 3),
                         lanes::pow(a, 0),
                         lanes::pow(a, -1.5),
+                        lanes::pow(a, -1),
+                        lanes::pow(a, -2),
+                        lanes::pow(a, 2.5),
+                        lanes::pow(a, 11),
+                        0 * (a / b),
+                        lanes::min(1, 1 / lanes::abs(a)),
                         lanes::pow(a, b),
                         lanes::pow(2, b),
                         lanes::where((a < b) & !(b >= 1), a, b),
@@ -251,8 +257,8 @@ TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
     const auto ranges = all(xs, ys);
     const auto values = all(x, y);
     for (size_t i = 0; i < values.size(); ++i) {
-      if (!ranges[i].is_smooth) continue;
-      ++smooth;
+      smooth += ranges[i].is_smooth ? 1 : 0;
+      if (std::isnan(values[i])) continue;
       EXPECT_TRUE(ranges[i].low <= values[i] && values[i] <= ranges[i].high) << i;
     }
   });
