@@ -30,7 +30,8 @@ void integrate_from(const auto& begin, std::array<double, count>& state, double 
   for (const bool follows_traces : {true, false}) {
     state = begin();
     OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
-    if (follow(steps, duration)) return;
+    SearchedSteps searched(steps, duration);
+    if (duration == 0 || follow(searched, duration)) return;
     if (!steps.has_found_traces()) break;
   }
   throw std::range_error(
@@ -85,7 +86,7 @@ ConditionOf<Real> try_short_way(std::array<Real, count>& state, const Real& dura
     const auto judge = std::get<is_formula>(std::pair(UsersWord{}, rates_at));
     try {
       SmoothSteps steps(state, rates_at, judge, bounds, tolerance);
-      const ConditionOf<Real> is_done = steps.follow(duration);
+      const ConditionOf<Real> is_done = follow(steps, duration);
       only_for(is_done, [&] { state = steps.state(); });
       return is_done;
     } catch (const std::exception&) {  // a long trial may reach a state that the model refuses

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "halo/detail/ode_intervals.hpp"
+#include "halo/detail/ode_spikes.hpp"
 #include "halo/detail/ode_stages.hpp"
 
 namespace halo::detail {
@@ -56,24 +57,29 @@ class RangesOnWay {
     return kink ? *kink + shortest / 2 : 1;
   }
 
-  /// Whether a variable leaps over a dip in its own rate. The floor of a dip may be smooth, so smooth rates
-  /// are looked at too if `is_near_dip`. `noise` has the rounding error of each rate.
-  [[gnu::noinline]] Dip dip(bool is_near_dip, const State& noise) {
-    const auto ranges = rates_.between(start_, end_);
+  /// Whether a variable leaps over a dip in its own rate. It looks at those whose ranges are rough, and at
+  /// those that `are_suspect`, since the floor of a dip may be smooth. `noise` has each rate's rounding
+  /// error.
+  [[gnu::noinline]] Dip dip(const std::array<bool, count>& are_suspect, const State& noise) {
+    std::array<bool, count> is_rough{};
+    if constexpr (HasRanges<Rates, State>) {
+      const auto ranges = rates_.between(start_, end_);
+      for (size_t i = 0; i < count; ++i) is_rough[i] = !ranges[i].is_smooth;
+    }
     for (size_t i = 0; i < count; ++i) {
-      if (start_[i] == end_[i] || (ranges[i].is_smooth && !is_near_dip)) continue;
-      const Limits limits{limit_for(start_, i, noise[i], ranges[i].is_smooth),
-                          limit_for(end_, i, noise[i], ranges[i].is_smooth)};
+      if (start_[i] == end_[i] || !(is_rough[i] || are_suspect[i])) continue;
+      const bool is_smooth = HasRanges<Rates, State> && !is_rough[i];
+      const Limits limits{limit_for(start_, i, noise[i], is_smooth), limit_for(end_, i, noise[i], is_smooth)};
       if (limits == Limits{standing, standing}) continue;
-      if (slower_than(limits, i)) return Dip::found;
-      if (halvings_left_ == 0 && !ranges[i].is_smooth) return Dip::unknown;
+      if (slower_than(limits, i, noise[i])) return Dip::found;
+      if (is_rough[i] && halvings_left_ == 0) return Dip::unknown;
     }
     return Dip::none;
   }
 
   /// The first place at which that variable does not go on, if its rate is exactly 0 there.
   std::optional<double> standstill(size_t own) {
-    const std::optional<double> place = slower_than({standing, standing}, own);
+    const std::optional<double> place = slower_than({standing, standing}, own, standing);
     return place && speed(start_, own, *place) == 0 && speed(end_, own, *place) == 0 ? place : std::nullopt;
   }
 
@@ -88,14 +94,36 @@ class RangesOnWay {
     const double first = speed(others, own, start_[own]), last = speed(others, own, end_[own]);
     // At a balance the signs are rounding error. But a variable creeps just as near to the tip of a notch.
     const double doubt = is_smooth || !(first > 0) ? noise : 0;
-    return last > doubt ? std::max(std::min(first, last), 0.0) / 2 - doubt : standing;
+    // One that ends where it would be driven back from its start is only following a stop that moves.
+    const bool drives = last > doubt && (first > 0 || &others == &start_);
+    return drives ? std::max(std::min(first, last), 0.0) / 2 - doubt : standing;
   }
 
   /// The place must stay put: one that moves can overtake the variable, and then has to be passed.
-  std::optional<double> slower_than(const Limits& limits, size_t own) {
-    const auto is_slower = [&](double from, double to) {
-      const double middle = std::midpoint(from, to);
-      return speed(start_, own, middle) < limits[0] && speed(end_, own, middle) < limits[1];
+  bool is_slower(const Limits& limits, size_t own, double place) const {
+    return speed(start_, own, place) < limits[0] && speed(end_, own, place) < limits[1];
+  }
+
+  /// Samples lead to a dip only if its flanks show in them.
+  std::optional<double> slower_than(const Limits& limits, size_t own,
+                                    double noise) requires(!HasRanges<Rates, State>) {
+    const size_t side = limits[1] > limits[0] ? 1 : 0;
+    const auto place_at = [&](double share) { return start_[own] + share * (end_[own] - start_[own]); };
+    const auto speed_at = [&](double share) {
+      return std::array{speed(side == 0 ? start_ : end_, own, place_at(share))};
+    };
+    const auto is_sought = [&](double share) {
+      return std::abs(place_at(share)) > small_[own] && is_slower(limits, own, place_at(share));
+    };
+    const auto share =
+        RatesOnWay(speed_at, speed_at(0), std::array{noise}).fall_below(limits[side], is_sought);
+    return share ? std::optional(place_at(*share)) : std::nullopt;
+  }
+
+  std::optional<double> slower_than(const Limits& limits, size_t own,
+                                    double /*noise*/) requires HasRanges<Rates, State> {
+    const auto is_sought = [&](double from, double to) {
+      return is_slower(limits, own, std::midpoint(from, to));
     };
     const auto is_clear = [&](double from, double to) {
       const auto is_clear_for = [&](const State& others, double limit) {
@@ -107,7 +135,7 @@ class RangesOnWay {
              is_clear_for(start_, limits[0]);
     };
     halvings_left_ = 512;
-    return find(start_[own], end_[own], is_clear, is_slower);
+    return find(start_[own], end_[own], is_clear, is_sought);
   }
 
   double way(size_t own) const { return end_[own] > start_[own] ? 1 : -1; }

@@ -69,30 +69,48 @@ class SmoothSteps {
         y_(start),
         slope_(rates_after({})) {}
 
-  /// Returns whether it gets to the end. It gives up early on equations that are stiff or rough.
-  Condition follow(const Real& duration) {
+  /// Only a formula can show that there is no pulse. Other rates are sampled in every tenth of the duration.
+  static constexpr double longest_share = std::is_same_v<Judge, UsersWord> ? 0.3334 : 1;
+
+  static Real first_length(const Real& longest) { return longest; }
+
+  Real try_step(const Real& h, const auto& on_success) {
+    const ExplicitStages<Real, count> stages(slope_, h,
+                                             [&](const State& change) { return rates_after(change); });
+    const State end = after(stages.change);
+    Condition is_sound = true;
+    const State aims = array_of<count>([&](size_t i) -> Real {
+      const Real from = on::abs(y_[i]), to = on::abs(end[i]);
+      const Real tolerated = tolerance_.absolute + tolerance_.relative * on::max(from, to);
+      // Error alone must not make an amount negative.
+      const Condition slips = ((y_[i] < 0) ^ (end[i] < 0)) & (to < 8 * tolerated);
+      is_sound = is_sound & (to < infinity) & !slips;
+      // A variable that multiplies keeps some digits however faint it is.
+      return on::where((from > 0) & (to > 2 * from), on::min(tolerated, 0x1p-14 * to), tolerated);
+    });
+    const State shares = stages.judge(aims, h).shares;
+    for (const Real& share : shares) is_sound = is_sound & (share <= 1);
+    const Real excess = greatest_of(shares);
+    only_for(is_sound, [&] { is_sound = is_smooth_along(stages, h, excess); });
+    only_for(is_sound, [&] {
+      y_ = end, slope_ = stages.at_end;
+      on_success();
+    });
+    const Condition is_rough = (!is_sound) & (excess <= 1);
+    most_growth_ = on::where(is_rough, 1.5, most_growth_);
+    return h * on::where(is_rough, 0.3, on::min(most_growth_, growth_after(excess)));
+  }
+
+  /// It gives up early on equations that are stiff or rough. The first few sub-steps may be short for the
+  /// sake of a brief transient.
+  static Condition goes_on(int tries, const Real& wanted, const Real& left) {
     constexpr int most_tries = 128;
-    // Only a formula can show that there is no pulse. Other rates are sampled in every tenth of the duration.
-    const Real longest = std::is_same_v<Judge, UsersWord> ? 0.3334 * duration : duration;
-    Real left = duration, wanted = longest;
-    Condition is_done = false, goes_on = (duration >= 0) & (duration < infinity);
-    for (int tries = 1;
-         only_for(goes_on,
-                  [&] {
-                    const Real h = on::where(wanted >= left, left, on::min(wanted, 0.5 * left));
-                    wanted = on::min(longest, h * try_step(h, [&] { is_done = h == left, left -= h; }));
-                    // The first few sub-steps may be short for the sake of a brief transient.
-                    goes_on = (!is_done) & (wanted * ((most_tries - tries) * (tries < 24 ? 32 : 1)) > left);
-                  });
-         ++tries) {
-    }
-    return is_done;
+    return wanted * ((most_tries - tries) * (tries < 24 ? 32 : 1)) > left;
   }
 
   const State& state() const { return y_; }
 
  private:
-  using Stages = ExplicitStages<Real, count>;
   static constexpr bool is_bounded = !std::is_same_v<Limits, NoBounds>;
 
   /// A trial that passes a bound is refused, whatever the rates there.
@@ -116,36 +134,9 @@ class SmoothSteps {
     return apart<Real>([&] { return rates_at(after(change)); });
   }
 
-  /// Calls `on_success` if it takes the sub-step. Returns by what factor the next should be longer.
-  Real try_step(const Real& h, const auto& on_success) {
-    const Stages stages(slope_, h, [&](const State& change) { return rates_after(change); });
-    const State end = after(stages.change);
-    Condition is_sound = true;
-    const State aims = array_of<count>([&](size_t i) -> Real {
-      const Real from = on::abs(y_[i]), to = on::abs(end[i]);
-      const Real tolerated = tolerance_.absolute + tolerance_.relative * on::max(from, to);
-      // Error alone must not make an amount negative.
-      const Condition slips = ((y_[i] < 0) ^ (end[i] < 0)) & (to < 8 * tolerated);
-      is_sound = is_sound & (to < infinity) & !slips;
-      // A variable that multiplies keeps some digits however faint it is.
-      return on::where((from > 0) & (to > 2 * from), on::min(tolerated, 0x1p-14 * to), tolerated);
-    });
-    const State shares = stages.judge(aims, h).shares;
-    for (const Real& share : shares) is_sound = is_sound & (share <= 1);
-    const Real excess = greatest_of(shares);
-    only_for(is_sound, [&] { is_sound = is_smooth_along(stages, h, excess); });
-    only_for(is_sound, [&] {
-      y_ = end, slope_ = stages.at_end;
-      on_success();
-    });
-    const Condition is_rough = (!is_sound) & (excess <= 1);
-    most_growth_ = on::where(is_rough, 1.5, most_growth_);
-    return on::where(is_rough, 0.3,
-                     on::min(most_growth_, 0.9 / on::sqrt(on::sqrt(on::clamp(excess, 1e-3, 1e4)))));
-  }
-
   /// The box holds every stage, and the cubic through both ends, which lies within its four control points.
-  Condition is_smooth_along(const Stages& stages, const Real& h, [[maybe_unused]] const Real& excess) const {
+  Condition is_smooth_along(const ExplicitStages<Real, count>& stages, const Real& h,
+                            [[maybe_unused]] const Real& excess) const {
     Condition is_smooth = true;
     const auto box = array_of<count>([&](size_t i) {
       const Real second = 1.0 / 3 * h * slope_[i], third = stages.change[i] - 1.0 / 3 * h * stages.at_end[i];

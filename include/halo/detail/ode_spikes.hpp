@@ -91,6 +91,24 @@ class RatesOnWay {
     return find(whole_, is_against) || (ends_agree && find_in_notch(i, is_against));
   }
 
+  /// Whether a rate has anywhere under half of its size at both ends.
+  bool sags(size_t i) const {
+    const double half = std::min(std::abs(whole_.rates[0][i]), std::abs(whole_.rates[gaps][i])) / 2;
+    return std::ranges::any_of(whole_.rates, [&](const State& at) { return std::abs(at[i]) < half; });
+  }
+
+  /// A share at which the first rate is below `limit`, and which `is_sought`.
+  std::optional<double> fall_below(double limit, const auto& is_sought) {
+    double share = 0;
+    const auto has_it = [&](const Stretch& stretch) {
+      for (size_t at = 1; at < gaps; ++at) {
+        if (stretch.rates[at][0] < limit && is_sought(share = stretch.share(at))) return true;
+      }
+      return false;
+    };
+    return find(whole_, has_it) || find_in_notch(0, has_it) ? std::optional(share) : std::nullopt;
+  }
+
  private:
   /// The rates at even gaps, along a part of the way.
   static constexpr size_t gaps = 8;

@@ -1,4 +1,4 @@
-// The explicit method of halo::integrate, for plain numbers and for lanes.
+// The two methods of halo::integrate. The explicit one is for plain numbers and for lanes.
 #pragma once
 
 #include <algorithm>
@@ -42,6 +42,15 @@ auto array_of(const auto& value_of) {
     return std::array<decltype(value_of(size_t{0})), count>{value_of(i)...};
   }
   (std::make_index_sequence<count>());
+}
+
+/// The copy out of this stalls the processor, so what runs for each sample uses `array_of`. That would be
+/// slow to compile for all.
+template <size_t count>
+std::array<double, count> state_of(const auto& value_of) {
+  std::array<double, count> state{};
+  for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
+  return state;
 }
 
 /// One sub-step of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1),
@@ -116,6 +125,36 @@ struct ExplicitStages {
 
   State to_b, b, to_c, c, to_d, d, to_e, e, to_f, f, change, at_end, middle, error;
 };
+
+template <size_t count>
+struct OdeTrial {
+  std::array<double, count> change, error;
+};
+
+/// One sub-step of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable
+/// however fast a decay is. `f1` has the rates at the start, and `factors` are of 2 / h less the Jacobian.
+template <size_t count>
+OdeTrial<count> implicit_trial(const std::array<double, count>& f1, double h, const auto& factors,
+                               const auto& rates_after) {
+  using State = std::array<double, count>;
+  const State k1 = factors.solve(f1);
+  const State k2 = factors.solve(state_of<count>([&](size_t i) { return f1[i] + 4 * k1[i] / h; }));
+  const State f3 = rates_after(state_of<count>([&](size_t i) { return 2 * k1[i]; }));
+  const State k3 = factors.solve(state_of<count>([&](size_t i) { return f3[i] + (k1[i] - k2[i]) / h; }));
+  const State rough = state_of<count>([&](size_t i) { return 2 * k1[i] + k3[i]; });
+  const State f4 = rates_after(rough);
+  const State k4 =
+      factors.solve(state_of<count>([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
+  const State change = state_of<count>([&](size_t i) { return rough[i] + k4[i]; });
+  // The estimate k4 is usually a third of k3, but may vanish by chance.
+  return {change, state_of<count>([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+}
+
+/// By what factor a sub-step should be longer than one whose error was `excess` times what is tolerated.
+template <class Real>
+Real growth_after(const Real& excess) {
+  return 0.9 / on::sqrt(on::sqrt(on::clamp(excess, 1e-3, 1e4)));
+}
 
 /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
 template <size_t count>

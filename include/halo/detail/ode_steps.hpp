@@ -27,9 +27,7 @@ template <size_t count, class Rates>
 class OdeSteps {
  public:
   using State = std::array<double, count>;
-  struct Trial {
-    State change, error;
-  };
+  using Trial = OdeTrial<count>;
 
   /// `follows_traces` lets the tolerances of ratios and faint balances fall below the absolute one.
   OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance, bool follows_traces)
@@ -81,24 +79,13 @@ class OdeSteps {
     return {stages.change, array_of<count>([&](size_t i) { return judged.shares[i] * aims[i]; })};
   }
 
-  /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
-  /// a decay is.
   [[gnu::noinline]] Trial implicit_step(double h) {
     const State f1 = slope();
     Factors factors{matrix_at(f1, h)};
     // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
-    if (!factors.eliminate_unless_growing()) return {{}, {std::numeric_limits<double>::infinity()}};
-    const State k1 = factors.solve(f1);
-    const State k2 = factors.solve(each([&](size_t i) { return f1[i] + 4 * k1[i] / h; }));
-    const State f3 = rates_after(each([&](size_t i) { return 2 * k1[i]; }));
-    const State k3 = factors.solve(each([&](size_t i) { return f3[i] + (k1[i] - k2[i]) / h; }));
-    const State rough = each([&](size_t i) { return 2 * k1[i] + k3[i]; });
-    const State f4 = rates_after(rough);
-    const State k4 =
-        factors.solve(each([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
-    const State change = each([&](size_t i) { return rough[i] + k4[i]; });
-    // The estimate k4 is usually a third of k3, but may vanish by chance.
-    Trial trial{change, each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+    if (!factors.eliminate_unless_growing()) return {{}, {infinity}};
+    Trial trial = implicit_trial(f1, h, factors, [&](const State& change) { return rates_after(change); });
+    const State change = trial.change;
     if (excess(trial) > 1) return trial;
     doubt_balances(trial, factors, h);
     for (const Narrow& narrow : narrows_) {
@@ -111,9 +98,7 @@ class OdeSteps {
       if constexpr (has_bounds<Rates>) {
         if (!way && leaves_balance(trial, own, h)) continue;
       }
-      if constexpr (HasRanges<Rates, State>) {
-        if (!way && lands_in_notch(trial, own, h)) continue;
-      }
+      if (!way && lands_in_notch(trial, own, h)) continue;
       trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(own, size_of(own)))));
     }
     return trial;
@@ -182,8 +167,11 @@ class OdeSteps {
     const auto part = [&](double share) {
       return array_of<count>([&](size_t i) { return share * trial.change[i]; });
     };
-    const State noise =
-        each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
+    const State noise = each([&](size_t i) {
+      // At a faint balance of a root, the terms that cancel are far larger than the Jacobian shows.
+      const double faint = absolute_[i] < tolerance_.absolute ? std::abs(own_slopes_[i] * y_[i]) : 0;
+      return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i] + 0x1p-46 * faint;
+    });
     // A rate that subtracts large numbers has more rounding error than the Jacobian shows. But no leap
     // matters that could not move its variable by a thousandth of the tolerance, in all the time that it has.
     const State harmless = each([&](size_t i) {
@@ -191,11 +179,11 @@ class OdeSteps {
     });
     RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise, harmless);
     bool is_too_far = way.has_spike() || lands_too_far(trial, noise, harmless);
-    if constexpr (HasRanges<Rates, State>) {
-      const Dip dip = is_too_far ? Dip::none : ranges_along(trial).dip(has_overshot_, noise);
-      if (dip == Dip::unknown) return true;
-      is_too_far |= dip == Dip::found;
-    }
+    const auto are_suspect =
+        array_of<count>([&](size_t i) { return has_overshot_ || way.sags(i) || way.is_abrupt(i); });
+    const Dip dip = is_too_far ? Dip::none : ranges_along(trial).dip(are_suspect, noise);
+    if (dip == Dip::unknown) return true;
+    is_too_far |= dip == Dip::found;
     for (size_t i = 0; i < count && !is_too_far; ++i) {
       if (is_held_[i] || !way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
       const State others =
@@ -220,16 +208,13 @@ class OdeSteps {
 
   void accept(const Trial& trial) {
     const State start = y_, end = after(trial.change);
-    State next = each([&](size_t i) { return is_past_zero(i, end[i]) ? 0 : end[i]; });
+    y_ = each([&](size_t i) { return is_past_zero(i, end[i]) ? 0 : end[i]; });
+    const auto bridged = [&](const State& at) { return rates_at(at); };
     for (size_t i = 0; i < count; ++i) {
-      if (std::abs(next[i]) < std::min(std::abs(start[i]), next_to_hole) && !ratios_.has(i))
-        next[i] = clear_of_hole(
-            rates_, [&](const State& at) { return rates_at(at); }, next, i, start[i]);
-      carried_[i] =
-          next[i] != end[i] || is_held_[i] ? 0 : (carried_[i] + trial.change[i]) - (end[i] - start[i]);
-    }
-    y_ = next;
-    for (size_t i = 0; i < count; ++i) {
+      if (std::abs(y_[i]) < std::min(std::abs(start[i]), next_to_hole) && !ratios_.has(i))
+        y_[i] = clear_of_hole(rates_, bridged, y_, i, start[i]);
+      const bool is_put = y_[i] != end[i] || is_held_[i];
+      carried_[i] = is_put ? 0 : (carried_[i] + trial.change[i]) - (end[i] - start[i]);
       if constexpr (has_bounds<Rates>) {
         if (rates_.settle(i, y_[i])) carried_[i] = 0, holes_[i] = hole_for(i);
       }
@@ -285,13 +270,7 @@ class OdeSteps {
     }
   }
 
-  /// The copy out of this stalls the processor, so what runs for each sample uses `array_of`. That would be
-  /// slow to compile for all.
-  static State each(const auto& value_of) {
-    State state{};
-    for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
-    return state;
-  }
+  static State each(const auto& value_of) { return state_of<count>(value_of); }
 
   double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
 
@@ -360,7 +339,10 @@ class OdeSteps {
           room > 0 ? move_within(std::min(reach, room), narrow, rate, slack, change) : std::nullopt;
       if (way || room > absolute_[own] / 1024) return way;
     }
-    return move_within(reach, narrow, rate, slack, change);
+    // A notch with level sides shows only on a way that is not far longer than it.
+    const std::optional<double> way = move_within(reach, narrow, rate, slack, change);
+    const double near = 64 * narrow.column.nudge;
+    return way || near > reach / 8 ? way : move_within(near, narrow, rate, slack, change);
   }
 
   [[gnu::noinline]] std::optional<double> move_within(double reach, const Narrow& narrow, double rate,
@@ -495,10 +477,9 @@ class OdeSteps {
   }
 
   State& y_;
-  State
-      carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
-  State slope_{};  ///< the rates at `y_`, if `has_slope_`
-  State noise_{};  ///< their rounding error, as the last Jacobian shows it
+  State carried_{};     ///< what rounding has left out of `y_`, so that any sub-step moves a clock
+  State slope_{};       ///< the rates at `y_`, if `has_slope_`
+  State noise_{};       ///< their rounding error, as the last Jacobian shows it
   State relaxation_{};  ///< likewise: how fast each returns to its balance, if its rate is straight there
   State own_slopes_{};  ///< likewise: its diagonal
   std::vector<Narrow> narrows_;  ///< likewise

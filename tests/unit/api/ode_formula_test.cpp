@@ -191,9 +191,7 @@ TEST(IntegrateAFormula, ANotchWithLevelSidesHoldsAVariableHoweverNarrow) {
   const auto notch = [](const auto& y, auto& change) {
     change[0] = lanes::min(1, lanes::abs(1 - y[0]) / 1e-10) - 0.5;
   };
-  ASSERT_THROW(solved({0.3, 0}, 4, notch), std::range_error)
-      << "if this is right now, assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: integrate gives up";
+  EXPECT_NEAR(solved({0.3, 0}, 4, notch)[0], 1, 1e-9);
 }
 
 TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {
