@@ -1,4 +1,6 @@
-"""`integrate` on random gene networks, as formulas in a plain rule and on lanes, against SciPy."""
+"""`integrate` on random equations, in each form in which rates can be given, against SciPy and closed forms."""
+
+import sys
 
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ from scipy.integrate import solve_ivp
 import halosim
 from checks import check_equals_reference
 from harness import HALO, Scenario, plugin_for_tests, run
+from textbook_answers import FAMILIES, worst_errors
 
 
 def scipys_answer(first, gain, loss, half, hill, duration):
@@ -39,3 +42,15 @@ def test_lanes_have_the_bits_of_a_plain_rule_and_agree_with_scipy(
     expected = [scipys_answer(*cell) for cell in zip(*constants, 2 * cells["duration"], strict=True)]
     assert len(expected) == 150
     np.testing.assert_allclose(cells["levels"], expected, rtol=1e-4, atol=1e-7)
+
+
+@pytest.mark.parametrize("form", ["formula", "any", "smooth", "python"])
+def test_textbook_equations_agree_with_closed_forms_and_radau(form, run_dir, monkeypatch):
+    monkeypatch.setenv("HALO_PYTHON", sys.executable)
+    monkeypatch.setenv("HALO", str(HALO))
+    worst = worst_errors(form, "closed", 20_000, 1, run_dir)
+    worst |= worst_errors(form, "radau", 60, 1, run_dir.with_name("radau"))
+    assert len(worst) == len(FAMILIES)
+    for name, (tolerances, constants) in worst.items():
+        # The errors of a spring's many turns add up, and a dose has three kinks.
+        assert tolerances < (20 if name in ("spring", "dose") else 5), (name, constants)

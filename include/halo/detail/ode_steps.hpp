@@ -341,8 +341,8 @@ class OdeSteps {
     }
     // A notch with level sides shows only on a way that is not far longer than it.
     const std::optional<double> way = move_within(reach, narrow, rate, slack, change);
-    const double near = 64 * narrow.column.nudge;
-    return way || near > reach / 8 ? way : move_within(near, narrow, rate, slack, change);
+    const double near = 16 * narrow.column.nudge;
+    return way || near >= reach ? way : move_within(near, narrow, rate, slack, change);
   }
 
   [[gnu::noinline]] std::optional<double> move_within(double reach, const Narrow& narrow, double rate,

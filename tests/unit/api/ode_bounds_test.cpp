@@ -169,6 +169,40 @@ TEST_P(IntegrateWithin, AVariableThatIsPushedOutwardsIsHeldAndGoesFromBoundToBou
   });
 }
 
+/// The bound adds what the free level ever lacks, which is most at the first trough of the wave.
+TEST_P(IntegrateWithin, AStoreUnderAFastWaveLeavesItsBoundWhenItsRateTurns) {
+  for_seeds(200, [](Random& dice, auto power) {
+    const double pace = dice.uniform(44, 50), gain = dice.uniform(0.1, 0.3), phase = dice.uniform(pi, 2 * pi);
+    const double relaxation = power(-1, 6);  // of a bystander, which may make the sub-steps implicit
+    const auto rates = [&](const auto& y) {
+      return std::array{std::sin(pace * y[1] + phase) + gain, 1.0, relaxation * (1 - y[2])};
+    };
+    const auto level = [&](double t) { return gain * t - std::cos(pace * t + phase) / pace; };
+    const auto trough = [&](int turn) {
+      return level(std::max(0.0, (2 * pi * turn - std::asin(gain) - phase) / pace));
+    };
+    std::array state{0.0, 0.0, 0.0};
+    advance(state, 1, rates, std::array{between(0, INFINITY), free(), free()});
+    EXPECT_NEAR(state[0], level(1) - std::min({level(0), trough(1), trough(2)}), 2e-5);
+  });
+}
+
+/// The leak turns into a supply and back, so the store goes between its bound and a balance beside it.
+TEST_P(IntegrateWithin, ANarrowStopAtABoundMayBeUnderAWave) {
+  for_seeds(10, [](Random& dice, auto power) {
+    const double half = power(-20, -8), duration = dice.uniform(2 * pi, 3 * pi);
+    int calls = 0;
+    const auto rates = [&](const auto& y) {
+      const double flow = (1 - y[0]) / (half + (1 - y[0]));
+      return ++calls, std::array{flow - std::sin(y[1]) / 2, 1.0, flow};
+    };
+    std::array state{1.0, 0.0, 0.0};
+    advance(state, duration, rates, std::array{between(0, 1), free(), free()});
+    EXPECT_NEAR(state[2], 1 + (1 - std::cos(duration)) / 2, 2e-4) << half;
+    EXPECT_LT(calls, 3'000'000) << half;
+  });
+}
+
 TEST_P(IntegrateWithin, ARateNeedsNoValueBeyondABound) {
   for (const double duration : {1.0, 1.9, 5.0}) {
     std::array state{0.0};

@@ -188,10 +188,67 @@ TEST(IntegrateAFormula, AFlowEndsAtTheTipOfANarrowNotch) {
 }
 
 TEST(IntegrateAFormula, ANotchWithLevelSidesHoldsAVariableHoweverNarrow) {
-  const auto notch = [](const auto& y, auto& change) {
-    change[0] = lanes::min(1, lanes::abs(1 - y[0]) / 1e-10) - 0.5;
+  const auto level_after = [](double width, double loss) {
+    return solved({0.3, 0}, 4, [&](const auto& y, auto& change) {
+      change[0] = lanes::min(1, lanes::abs(1 - y[0]) / width) - loss;
+    })[0];
   };
-  EXPECT_NEAR(solved({0.3, 0}, 4, notch)[0], 1, 1e-9);
+  EXPECT_NEAR(level_after(1e-10, 0.5), 1, 1e-9);
+  for_drawn_powers(40, [&](auto power) {
+    const double width = power(-11, -4), loss = power(-0.7, -0.3);
+    EXPECT_NEAR(level_after(width, loss), 1 - width * loss, 1e-9);
+  });
+}
+
+/// The second variable is the time, or an inhibitor that is absent.
+TEST(IntegrateAFormula, NoDriveHidesANotch) {
+  for_drawn_powers(20, [](auto power) {
+    const double width = power(-8, -3), speed = power(0.5, 1.3), first = 1 - power(-2, -0.5);
+    const auto check = [&](const char* name, double pace, const auto& drive) {
+      const auto formula = [&](const auto& y, auto& change) {
+        change = {speed * drive(y[1]) * lanes::min(1, lanes::abs(1 - y[0]) / width), pace};
+      };
+      EXPECT_NEAR(solved({first, 0}, 1, formula)[0], 1, 1e-5) << name;
+    };
+    check("rising", 1, [](const auto& time) { return time; });
+    check("a wave", 1, [](const auto& time) { return 1 + lanes::sin(9 * time) / 2; });
+    check("an absent inhibitor", 0,
+          [](const auto& inhibitor) { return 1 / (1 + lanes::pow(inhibitor, 2.5)); });
+  });
+}
+
+TEST(IntegrateAFormula, ASteepSwitchOrARootOfZeroAddsLittleError) {
+  for_drawn_powers(300, [](auto power) {
+    const double at = power(-1, -0.1), width = power(-9, -3);
+    const auto area = [&](const auto& height) {
+      return solved({0, 0}, 1, [&](const auto& y, auto& change) { change = {height(y[1] - at), 1}; })[0];
+    };
+    EXPECT_NEAR(area([&](const auto& t) { return 1 + lanes::tanh(t / width); }) / (1 - at), 2, 2e-4);
+    EXPECT_NEAR(area([](const auto& t) { return lanes::sqrt(lanes::max(-t, 0)); }) / std::pow(at, 1.5),
+                2.0 / 3, 1e-4);
+  });
+}
+
+/// Ranges are wide for a difference of large terms, so it takes many to show that there is no dip.
+TEST(IntegrateAFormula, ItTakesAtMostTwiceTheCallsOfOtherRates) {
+  int calls = 0;
+  const auto tight_binding = [&](const auto& y, auto& change) {
+    ++calls;
+    const auto sum = y[0] + y[1] + 1e-6;
+    change.fill(1 - (sum - lanes::sqrt(sum * sum - 4 * y[0] * y[1])) / 2);
+  };
+  int as_formula = 0, as_any = 0;
+  for (double first = 0.5; first < 2; first += 0.1) {
+    std::array state{first, first};
+    const double level = solved(state, 5, tight_binding)[0];
+    as_formula += std::exchange(calls, 0);
+    integrate(state, 5, [&](const auto& y) { return detail::evaluate(tight_binding, y); });
+    as_any += std::exchange(calls, 0);
+    EXPECT_NEAR(level, state[0], 1e-4);
+  }
+  ASSERT_GT(as_formula, 2 * as_any)
+      << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: " << as_formula << " calls for " << as_any;
 }
 
 TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {

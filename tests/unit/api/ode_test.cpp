@@ -171,6 +171,16 @@ TEST(Integrate, ANotchIsNotPassed) {
   });
 }
 
+TEST(Integrate, ANotchWhoseFlanksShowIsNotPassedThoughItsRateOnlyTouchesZero) {
+  for_some_settings([](auto power) {
+    const double half = power(-9, -4);
+    std::array state{power(-2, -0.1)};
+    integrate(state, power(0.5, 1),
+              [&](const auto& y) { return std::array{std::abs(1 - y[0]) / (half + std::abs(1 - y[0]))}; });
+    EXPECT_NEAR(state[0], 1, 1e-9) << half;
+  });
+}
+
 TEST(Integrate, ANotchMayBeNarrowerThanTheGapBetweenTwoDoubles) {
   std::array state{0.5};
   const auto rates = [](const auto& y) {
@@ -358,6 +368,25 @@ TEST(Integrate, AFastDecayMayFeedAPowerThatIsNotWhole) {
     }
     EXPECT_TRUE(state[0] >= 0 && state[0] < 1e-9);
     EXPECT_NEAR(state[1], 1 / exponent, 2e-4);
+  });
+}
+
+/// As in Python, where no rate has a value if one divides by zero.
+TEST(Integrate, ASignalFadesWithoutReachingAZeroAtWhichTheRatesHaveNoValue) {
+  for_some_settings([](auto power) {
+    const double decay = power(0, 4), half = power(-4, 0);
+    const auto rates = [&](const auto& y) {
+      if (y[0] == 0) return std::array<double, 3>{NAN, NAN, NAN};
+      const double active = 1 / (1 + half / y[0]);
+      return std::array{-decay * y[0], decay * active, active - y[2]};
+    };
+    std::array free{1.0, 0.0, 0.0}, bounded = free;
+    for (int step = 0; step < 60; ++step) {
+      integrate(free, 1, rates);
+      integrate(bounded, 1, rates, std::array{Bounds{.lower = 0}, Bounds{}, Bounds{}});
+      for (const auto& state : {free, bounded}) ASSERT_TRUE(state[0] > 0 && state[2] >= 0) << step;
+    }
+    for (const auto& state : {free, bounded}) EXPECT_NEAR(state[1] / std::log1p(1 / half), 1, 1e-4);
   });
 }
 
