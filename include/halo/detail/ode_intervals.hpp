@@ -48,9 +48,9 @@ struct Interval {
     return is_smooth & (((low > 0) & (high <= 3 * low)) | ((high < 0) & (low >= 3 * high)));
   }
   /// Whether a root or a quotient of it is smooth. That of a constant is, as for a substance that is absent.
-  ConditionOf<Real> is_steady() const { return is_clear_of_zero() | (low == high); }
+  ConditionOf<Real> is_steady() const { return is_clear_of_zero() | (is_smooth & (low == high)); }
   ConditionOf<Real> is_narrower_than(double width) const {
-    return (is_smooth & (high - low <= width)) | (low == high);
+    return is_smooth & ((high - low <= width) | (low == high));
   }
 
   /// This, or all numbers where it has a pole.
@@ -248,9 +248,10 @@ HALO_DETAIL_RISING(sqrt, 0, a.is_steady() & (a.low >= 0))
 HALO_DETAIL_RISING(cbrt, -detail::infinity, a.is_steady())
 HALO_DETAIL_RISING(log, 0, a.is_steady() & (a.low >= 0))
 HALO_DETAIL_RISING(log1p, -1, (a + 1).is_steady() & (a.low >= -1))
-HALO_DETAIL_RISING(exp, -detail::infinity, a.is_narrower_than(2) | (a.high < -750))
-HALO_DETAIL_RISING(expm1, -detail::infinity, a.is_narrower_than(2) | (a.high < -40))
-HALO_DETAIL_RISING(tanh, -detail::infinity, a.is_narrower_than(1) | (a.low > 20) | (a.high < -20))
+HALO_DETAIL_RISING(exp, -detail::infinity, a.is_narrower_than(2) | (a.is_smooth & (a.high < -750)))
+HALO_DETAIL_RISING(expm1, -detail::infinity, a.is_narrower_than(2) | (a.is_smooth & (a.high < -40)))
+HALO_DETAIL_RISING(tanh, -detail::infinity,
+                   a.is_narrower_than(1) | (a.is_smooth & ((a.low > 20) | (a.high < -20))))
 #undef HALO_DETAIL_RISING
 
 template <class Real>

@@ -149,8 +149,10 @@ class RatesOnWay {
   [[gnu::noinline]] bool find(const Stretch& stretch, const auto& is_sought) {
     if (is_sought(stretch)) return true;
     const double rough = roughness(stretch);
-    if (rough * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 || halvings_left_-- <= 0)
+    if (rough * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 || halvings_left_-- <= 0) {
+      roughest_end_ = std::max(roughest_end_, rough);
       return false;
+    }
     std::vector<Stretch> halves(2);
     for (size_t side = 0; side < 2; ++side) {
       Stretch& half = halves[side];
@@ -160,9 +162,12 @@ class RatesOnWay {
       for (size_t at = 1; at < gaps; at += 2) sample(half, at);
     }
     if (roughness(halves[0]) < roughness(halves[1])) std::swap(halves[0], halves[1]);
+    const double earlier = std::exchange(roughest_end_, 0);
     if (find(halves[0], is_sought)) return true;
-    // Only rounding error stays as rough in both.
-    const bool is_noise = stretch.width < 1 && 16 * roughness(halves[1]) > rough;
+    // Only rounding error stays as rough in both, and to the end. The flank of a spike in the other does not.
+    const bool is_noise =
+        stretch.width < 1 && 16 * roughness(halves[1]) > rough && 1024 * roughest_end_ > rough;
+    roughest_end_ = std::max(roughest_end_, earlier);
     return !is_noise && find(halves[1], is_sought);
   }
 
@@ -186,7 +191,8 @@ class RatesOnWay {
   Stretch whole_;
   State faintest_;  ///< the least roughness that counts
   State harmless_;
-  State usual_{};  ///< the size of each rate, as it seems from afar
+  State usual_{};            ///< the size of each rate, as it seems from afar
+  double roughest_end_ = 0;  ///< of the stretches that `find` has not halved
   int halvings_left_ = 256;
 };
 

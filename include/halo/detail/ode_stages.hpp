@@ -53,6 +53,9 @@ std::array<double, count> state_of(const auto& value_of) {
   return state;
 }
 
+/// An explicit sub-step is unstable if it is so many times as long as the fastest decay takes.
+inline constexpr double stable_limit = 3.25;
+
 /// One sub-step of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1),
 /// 1980. Each stage is a change of the state, and the rates there. They are at 0.2, 0.3, 0.8, 8/9, 1 and 1 of
 /// `h`, and one more at 0.5. So no gap between those that count is longer than 0.3.
@@ -114,7 +117,7 @@ struct ExplicitStages {
         array_of<count>([&](size_t i) -> Real { return on::abs(change[i] - to_f[i]) * unit[i]; });
     const Real stiffness = greatest_of(response) / (greatest_of(cause) + 0x1p-30);
     return {array_of<count>([&](size_t i) -> Real {
-              return error[i] * unit[i] + on::where(stiffness > 3.25, response[i], 0.0);
+              return error[i] * unit[i] + on::where(stiffness > stable_limit, response[i], 0.0);
             }),
             stiffness};
   }

@@ -75,13 +75,15 @@ class OdeSteps {
                                                [&](const State& change) { return rates_after(change); });
     const State aims = array_of<count>([&](size_t i) { return tolerated_over(i, stages.change[i]); });
     const auto judged = stages.judge(aims, h);
-    stiff_trials_ += judged.stiffness > 2 ? 1 : 0;
-    return {stages.change, array_of<count>([&](size_t i) { return judged.shares[i] * aims[i]; })};
+    // An unstable sub-step can leave a balance that is narrower than the tolerance, so it is never taken.
+    const bool is_unsound = judged.stiffness > stable_limit && greatest_of(judged.shares) <= 1;
+    stiff_trials_ += is_unsound ? enough_stiff_trials : judged.stiffness > 2 ? 1 : 0;
+    return {stages.change, each([&](size_t i) { return (is_unsound ? 2 : judged.shares[i]) * aims[i]; })};
   }
 
   [[gnu::noinline]] Trial implicit_step(double h) {
     const State f1 = slope();
-    Factors factors{matrix_at(f1, h)};
+    OdeFactors<count> factors{matrix_at(f1, h)};
     // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
     if (!factors.eliminate_unless_growing()) return {{}, {infinity}};
     Trial trial = implicit_trial(f1, h, factors, [&](const State& change) { return rates_after(change); });
@@ -204,7 +206,7 @@ class OdeSteps {
   /// After that, no Jacobian does.
   bool has_overshot() const { return has_overshot_; }
   /// Whether explicit sub-steps are kept short by their stability, and not by their error.
-  bool is_stiff() const { return stiff_trials_ >= 15; }
+  bool is_stiff() const { return stiff_trials_ >= enough_stiff_trials; }
 
   void accept(const Trial& trial) {
     const State start = y_, end = after(trial.change);
@@ -225,7 +227,7 @@ class OdeSteps {
  private:
   using Matrix = std::array<State, count>;
   using Narrow = NarrowVariable<count>;
-  using Factors = OdeFactors<count>;
+  static constexpr int enough_stiff_trials = 15;
 
   /// `accept` puts a variable that ends just past 0 back on it. That can take another one over its pole.
   bool lands_too_far(const Trial& trial, const State& noise, const State& harmless) const {
@@ -248,7 +250,7 @@ class OdeSteps {
 
   /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
   /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
-  void doubt_balances(Trial& trial, const Factors& factors, double h) const {
+  void doubt_balances(Trial& trial, const OdeFactors<count>& factors, double h) const {
     const auto imbalance_at = [&](const State& shift) {
       const State rates = rates_after(each([&](size_t i) { return trial.change[i] + shift[i]; }));
       return each([&](size_t i) { return rates[i] - (trial.change[i] + 2 * shift[i]) / h; });
@@ -271,9 +273,7 @@ class OdeSteps {
   }
 
   static State each(const auto& value_of) { return state_of<count>(value_of); }
-
   double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
-
   double tolerated_over(size_t i, double change) const {
     return tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change)));
   }

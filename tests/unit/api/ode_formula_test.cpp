@@ -313,7 +313,7 @@ TEST(IntegrateAFormula, AnIntervalHoldsEveryValue) {
     const auto values = all(x, y);
     for (size_t i = 0; i < values.size(); ++i) {
       smooth += ranges[i].is_smooth ? 1 : 0;
-      if (std::isnan(values[i])) continue;
+      if (std::isnan(values[i]) && !ranges[i].is_smooth) continue;
       EXPECT_TRUE(ranges[i].low <= values[i] && values[i] <= ranges[i].high) << i;
     }
   });

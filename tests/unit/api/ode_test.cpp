@@ -160,6 +160,18 @@ TEST(Integrate, ANarrowDipIsNotPassed) {
   });
 }
 
+/// From a few of these starts, the search halves its way just beside the dip, and the wrong half is rougher.
+TEST(Integrate, TheFlankOfADipIsNotTakenForRoundingError) {
+  for (int first = 0; first < 1000; ++first) {
+    std::array state{first / 2000.0};
+    integrate(state, 4, [](const auto& y) {
+      const double bound = (1 - y[0]) * (1 - y[0]) / 1e-12;
+      return std::array{bound / (1 + bound) - 0.5};
+    });
+    EXPECT_NEAR(state[0], 1, 1e-4) << first;
+  }
+}
+
 /// Only within 1 / rate of 1 is the rate negative. Beyond that the variable would run away.
 TEST(Integrate, ANotchIsNotPassed) {
   for_many_settings([](auto power) {
