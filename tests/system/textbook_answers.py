@@ -98,7 +98,9 @@ def cascade(x, y, z, a, b, c, d, fast, **_):
 
 def by_radau(rates):
     def solve_one(x, y, z, t, **constants):
-        found = solve_ivp(lambda _, at: rates(*at, **constants), (0, t), [x, y, z], "Radau", rtol=1e-8, atol=1e-12)
+        found = solve_ivp(
+            lambda _, at: rates(*at, **constants), (0, t), [x, y, z], "Radau", rtol=1e-8, atol=1e-12
+        )
         assert found.success
         return found.y[:, -1]
 
@@ -124,9 +126,14 @@ def worst_errors(form, judge, count, seed, folder):
     assert len(cells["family"]) == count
     worst = {}
     for family in np.unique(cells["family"]):
-        own = {name: np.asarray(cells[name])[np.asarray(cells["family"]) == family] for name in ("first", "levels", "k", "fast", "hill", "duration")}
+        own = {
+            name: np.asarray(cells[name])[np.asarray(cells["family"]) == family]
+            for name in ("first", "levels", "k", "fast", "hill", "duration")
+        }
         first, found = own["first"].T[:3], own["levels"].T[:3]
-        columns = dict(zip("xyzabcd", [*first, *own["k"].T]), fast=own["fast"], hill=own["hill"], t=own["duration"])
+        columns = dict(
+            zip("xyzabcd", [*first, *own["k"].T]), fast=own["fast"], hill=own["hill"], t=own["duration"]
+        )
         solve = FAMILIES[family]
         expected = np.array(solve(**columns))
         size = np.maximum(first, abs(expected))

@@ -146,10 +146,12 @@ class RatesOnWay {
   }
 
   /// Halves the stretch until it is smooth or is the one sought, the rougher half first.
-  [[gnu::noinline]] bool find(const Stretch& stretch, const auto& is_sought) {
+  [[gnu::noinline]] bool find(const Stretch& stretch, const auto& is_sought, double outer = 0) {
     if (is_sought(stretch)) return true;
+    // A difference may vanish by chance, so one that is far below that of the `outer` stretch is doubted.
     const double rough = roughness(stretch);
-    if (rough * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 || halvings_left_-- <= 0) {
+    if (std::max(rough, 0x1p-16 * outer) * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 ||
+        halvings_left_-- <= 0) {
       roughest_end_ = std::max(roughest_end_, rough);
       return false;
     }
@@ -163,12 +165,12 @@ class RatesOnWay {
     }
     if (roughness(halves[0]) < roughness(halves[1])) std::swap(halves[0], halves[1]);
     const double earlier = std::exchange(roughest_end_, 0);
-    if (find(halves[0], is_sought)) return true;
+    if (find(halves[0], is_sought, rough)) return true;
     // Only rounding error stays as rough in both, and to the end. The flank of a spike in the other does not.
-    const bool is_noise =
-        stretch.width < 1 && 16 * roughness(halves[1]) > rough && 1024 * roughest_end_ > rough;
+    const bool is_noise = rough > 0x1p-16 * outer && stretch.width < 1 && 16 * roughness(halves[1]) > rough &&
+                          1024 * roughest_end_ > rough;
     roughest_end_ = std::max(roughest_end_, earlier);
-    return !is_noise && find(halves[1], is_sought);
+    return !is_noise && find(halves[1], is_sought, rough);
   }
 
   /// A notch is ever less rough towards its tip. This closes in on the rate's smallest sample, for as long as

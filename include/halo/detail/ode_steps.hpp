@@ -278,6 +278,7 @@ class OdeSteps {
     return tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change)));
   }
 
+  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
   double hole_for(size_t i) const { return y_[i] == 0 ? 0 : tolerance_.absolute + 0x1p-30 * std::abs(y_[i]); }
 
   [[gnu::noinline]] State rates_at(const State& state) const {
@@ -342,7 +343,8 @@ class OdeSteps {
     // A notch with level sides shows only on a way that is not far longer than it.
     const std::optional<double> way = move_within(reach, narrow, rate, slack, change);
     const double near = 16 * narrow.column.nudge;
-    return way || near >= reach ? way : move_within(near, narrow, rate, slack, change);
+    const bool may_be_notch = near < reach && near > 0x1p-42 * std::abs(y_[own]);
+    return way || !may_be_notch ? way : move_within(near, narrow, rate, slack, change);
   }
 
   [[gnu::noinline]] std::optional<double> move_within(double reach, const Narrow& narrow, double rate,
@@ -459,8 +461,6 @@ class OdeSteps {
         Slopes<count>::over(tolerance, y_[own], rates, [&](double value) { return rates_with(own, value); });
     return !(std::abs(wide.slopes[own] - slope) + wide.bends[own] < std::abs(slope) / 64);
   }
-
-  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
 
   State rates_with(size_t i, double value) const {
     State nudged = y_;

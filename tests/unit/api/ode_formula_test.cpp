@@ -266,6 +266,16 @@ TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {
   });
 }
 
+TEST(IntegrateAFormula, ANotchThatStopsNothingMayBeOnlySomeDoublesWide) {
+  for_drawn_powers(100, [](auto power) {
+    const double width = power(-15.2, -13), floor = power(-3, -2);
+    const auto shallow = [&](const auto& y, auto& change) {
+      change[0] = floor + (1 - floor) * lanes::min(1, lanes::abs(1 - y[0]) / width);
+    };
+    EXPECT_NEAR(solved({0.3, 0}, 3, shallow)[0], 3.3, 1e-4) << width;
+  });
+}
+
 TEST(IntegrateAFormula, AnIntervalHoldsEveryValue) {
   int smooth = 0;
   for_drawn_powers(3000, [&](auto power) {
