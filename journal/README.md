@@ -204,7 +204,9 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code | Current |
 | [equations-in-a-cell.md](equations-in-a-cell.md) | Equations inside a cell | Current |
 | [bounds-of-equations.md](bounds-of-equations.md) | Bounds for those equations | Current |
+| [doubt-shortens-a-sub-step.md](doubt-shortens-a-sub-step.md) | One test of a sub-step, bounds as events, and other solvers as judges | Current |
 | [cheap-equations.md](cheap-equations.md) | Formulas, intervals and lanes for those equations | Current |
+| [doubt-shortens-a-sub-step.md](doubt-shortens-a-sub-step.md) | One test of a sub-step, bounds as events, and other solvers as judges | Current |
 | [pruning-and-cylinders.md](pruning-and-cylinders.md) | Retraction, pruning and cylinders | Current |
 | [units-and-names.md](units-and-names.md) | Units, and enums by name | Current |
 | [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine | Current |

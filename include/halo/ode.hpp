@@ -1,10 +1,12 @@
 // Ordinary differential equations inside an agent, such as a signalling pathway. docs/cells.md has an
 // example.
 //
-// A call first tries the short way of detail/ode_smooth.hpp, if a formula or the user's word can show the
-// rates to be smooth. If that gives up, the call starts again on the long way, which searches each sub-step
-// and may be implicit. It keeps nothing for the next call, so its result depends only on its arguments. See
-// journal/equations-in-a-cell.md, journal/bounds-of-equations.md and journal/cheap-equations.md.
+// One loop, in detail/ode_follow.hpp, takes all sub-steps, and one test judges the explicit ones. A call
+// first goes the short way of detail/ode_smooth.hpp, if a formula or the user's word can show the rates to be
+// smooth. If that gives up, the call starts again on the long way, which searches each sub-step and may be
+// implicit. It keeps nothing for the next call, so its result depends only on its arguments. See
+// journal/equations-in-a-cell.md, journal/bounds-of-equations.md, journal/cheap-equations.md and
+// journal/doubt-shortens-a-sub-step.md.
 #pragma once
 
 #include <algorithm>

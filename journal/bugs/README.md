@@ -492,6 +492,16 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [meter-misreports-a-perfect-source.md](meter-misreports-a-perfect-source.md) | A meter misreported a perfect source |
 | [two-kinds-of-prey.md](two-kinds-of-prey.md) | Eating and holding went wrong with two kinds |
 | [fast-grown-neurite-retracts-slowly.md](fast-grown-neurite-retracts-slowly.md) | A neurite that had grown fast retracted slowly |
+| [integrate-takes-a-wild-sub-step.md](integrate-takes-a-wild-sub-step.md) | `integrate` took a wild sub-step |
+| [integrate-misses-a-long-pulse.md](integrate-misses-a-long-pulse.md) | With `smooth` bounds, `integrate` missed a long pulse |
+| [integrate-errs-at-a-kink.md](integrate-errs-at-a-kink.md) | A kink added 1,000 tolerances to `integrate`'s error |
+| [integrate-leaves-its-bound-late.md](integrate-leaves-its-bound-late.md) | `integrate` left a bound late, or never |
+| [integrate-passes-a-driven-notch.md](integrate-passes-a-driven-notch.md) | A formula passed a notch under a changing drive |
+| [integrate-searches-a-formula-for-too-long.md](integrate-searches-a-formula-for-too-long.md) | A formula took 150 times the calls of other rates |
+| [integrate-lands-in-a-hole.md](integrate-lands-in-a-hole.md) | `integrate` put a fading signal on a 0 that Python cannot divide by |
+| [integrate-gives-up-in-a-level-notch.md](integrate-gives-up-in-a-level-notch.md) | `integrate` gave up in a notch with level sides |
+| [integrate-passes-a-notch-that-shows.md](integrate-passes-a-notch-that-shows.md) | `integrate` passed notches and dips that its samples showed |
+| [integrate-takes-rounding-for-a-stop.md](integrate-takes-rounding-for-a-stop.md) | `integrate` took rounding at a faint balance for a stop |
 | [integrate-sticks-at-a-pole.md](integrate-sticks-at-a-pole.md) | `integrate` stuck beside a pole |
 | [interrupt-misses-runs-of-threads.md](interrupt-misses-runs-of-threads.md) | Interrupt misses runs of threads |
 | [interrupted-split-blocks-repeat.md](interrupted-split-blocks-repeat.md) | Interrupted split blocks repeat |

@@ -1,4 +1,4 @@
-"""`integrate` on random equations, in each form in which rates can be given, against SciPy and closed forms."""
+"""`integrate` on random equations, in each form of its rates, against SciPy and closed forms."""
 
 import sys
 

@@ -1,8 +1,9 @@
-"""The answers to tests/models/textbook_equations.cpp, from closed forms and SciPy's Radau. None of it is halo's.
+"""The answers to tests/models/textbook_equations.cpp, from closed forms and SciPy's Radau.
 
 To judge many more calls than the tests do:
 
-    HALO=build/bin/halo build/venv/bin/python tests/system/textbook_answers.py FORM closed|radau CELLS SEED
+    export HALO=$PWD/build/bin/halo PYTHONPATH=python
+    build/venv/bin/python tests/system/textbook_answers.py formula|any|smooth|python closed|radau CELLS SEED
 """
 
 import sys
@@ -105,7 +106,9 @@ def by_radau(rates):
         return found.y[:, -1]
 
     def solve(**columns):
-        return np.transpose([solve_one(**dict(zip(columns, row))) for row in zip(*columns.values())])
+        return np.transpose(
+            [solve_one(**dict(zip(columns, row, strict=True))) for row in zip(*columns.values(), strict=True)]
+        )
 
     solve.__name__ = rates.__name__
     return solve
@@ -132,7 +135,10 @@ def worst_errors(form, judge, count, seed, folder):
         }
         first, found = own["first"].T[:3], own["levels"].T[:3]
         columns = dict(
-            zip("xyzabcd", [*first, *own["k"].T]), fast=own["fast"], hill=own["hill"], t=own["duration"]
+            zip("xyzabcd", [*first, *own["k"].T], strict=True),
+            fast=own["fast"],
+            hill=own["hill"],
+            t=own["duration"],
         )
         solve = FAMILIES[family]
         expected = np.array(solve(**columns))

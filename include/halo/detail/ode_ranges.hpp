@@ -1,7 +1,8 @@
-// What intervals show of a sub-step on the long way of halo::integrate, if the rates are a formula.
+// What lies on the straight way of a sub-step, on the long way of halo::integrate.
 //
 // A kink, a notch or a dip may change none of the rates that a sub-step samples. A formula's intervals clear
-// whole stretches of the way, so halving what they do not clear leads to it, however narrow it is.
+// whole stretches of the way, so halving what they do not clear leads to it, however narrow it is. A way that
+// they fail to clear is not taken. For other rates, only samples can lead to a dip.
 #pragma once
 
 #include <algorithm>

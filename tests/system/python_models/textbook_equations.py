@@ -55,7 +55,7 @@ class Cell(Agent):
                 dx, dy, dz = a * z * saturated(1 - x) - c * saturated(x), d * x * (1 - y) - y, 1 - y - z
             return dx, dy, dz, 1.0
 
-        if family == STORE or family == CASCADE:
+        if family in (STORE, CASCADE):
             first, free = (0, 1.0 if family == CASCADE else 1e300), (None, None)
             self.levels = integrate(self.levels, self.duration, rates, bounds=[first, free, free, free])
         else:
