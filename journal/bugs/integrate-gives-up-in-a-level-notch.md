@@ -2,7 +2,7 @@
 
 **Who found it.** Random equations. It was a known issue.
 
-**How it showed.** A formula such as min(1, abs(1 - *x*) / *K*) - 0.5 failed the step, or took millions of calls, for 134 of 840 stops.
+**How it showed.** A formula such as min(1, abs(1 - *x*) / *K*) - 0.5 failed the step, or took millions of calls, for 108 of 840 stops.
 
 **The cause.** The balance of a narrow variable was sought over 16 tolerances, in which no sample fell into the notch.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Only a formula looked for a place at which a rate falls without turning. The search called a stretch smooth on one difference, which can vanish by chance. And an unstable explicit sub-step was taken if its error was below the tolerance, though the balance was narrower than that.
 
-**The fix.** Sampled rates get the same test for a dip, and land on its tip. A difference that is far below that of the stretch around it is doubted. Roughness counts as rounding error only if it lasts to the end of the search. An unstable sub-step is never taken on the long way. **Still open:** about 1 in 100 of those notches is passed, as are 10 of 20,000 dips, all within ten times of the limit. [Level sides cannot be found](../doubt-shortens-a-sub-step.md#what-is-left).
+**The fix.** Sampled rates get the same test for a dip, and land on its tip. A difference that is far below that of the stretch around it is doubted. Roughness counts as rounding error only if it lasts to the end of the search. An unstable sub-step is never taken on the long way. **Still open:** 2 of 60 notches that only touch 0 are passed, as are 10 of 20,000 dips, all within ten times of the limit. [Level sides cannot be found](../doubt-shortens-a-sub-step.md#what-is-left).
 
 **The test.** `ANotchWhoseFlanksShowIsNotPassedThoughItsRateOnlyTouchesZero` and `ADipIsNotPassedBecauseOneStretchSeemsSmooth` in `ode_test.cpp`.
 

@@ -29,7 +29,7 @@ enum Family : uint8_t {
 
 void set_rates(const Cell& cell, const auto& levels, auto& change) {
   const auto& [x, y, z, time] = levels;
-  const auto [a, b, c, d] = cell.k;
+  const double a = cell.k[0], b = cell.k[1], c = cell.k[2], d = cell.k[3];
   const auto active = [&](const auto& level) {
     return 1 / (1 + lanes::pow(b / 20 / lanes::max(level, 0), cell.hill));
   };
