@@ -1,10 +1,12 @@
 // Ordinary differential equations inside an agent, such as a signalling pathway. docs/cells.md has an
 // example.
 //
-// A call first tries the short way of detail/ode_smooth.hpp, if a formula or the user's word can show the
-// rates to be smooth. If that gives up, the call starts again on the long way, which searches each sub-step
-// and may be implicit. It keeps nothing for the next call, so its result depends only on its arguments. See
-// journal/equations-in-a-cell.md, journal/bounds-of-equations.md and journal/cheap-equations.md.
+// One loop, in detail/ode_follow.hpp, takes all sub-steps, and one test judges the explicit ones. A call
+// first goes the short way of detail/ode_smooth.hpp, if a formula or the user's word can show the rates to be
+// smooth. If that gives up, the call starts again on the long way, which searches each sub-step and may be
+// implicit. It keeps nothing for the next call, so its result depends only on its arguments. See
+// journal/equations-in-a-cell.md, journal/bounds-of-equations.md, journal/cheap-equations.md and
+// journal/doubt-shortens-a-sub-step.md.
 #pragma once
 
 #include <algorithm>
@@ -30,7 +32,8 @@ void integrate_from(const auto& begin, std::array<double, count>& state, double 
   for (const bool follows_traces : {true, false}) {
     state = begin();
     OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
-    if (follow(steps, duration)) return;
+    SearchedSteps searched(steps, duration);
+    if (duration == 0 || follow(searched, duration)) return;
     if (!steps.has_found_traces()) break;
   }
   throw std::range_error(
@@ -85,7 +88,7 @@ ConditionOf<Real> try_short_way(std::array<Real, count>& state, const Real& dura
     const auto judge = std::get<is_formula>(std::pair(UsersWord{}, rates_at));
     try {
       SmoothSteps steps(state, rates_at, judge, bounds, tolerance);
-      const ConditionOf<Real> is_done = steps.follow(duration);
+      const ConditionOf<Real> is_done = follow(steps, duration);
       only_for(is_done, [&] { state = steps.state(); });
       return is_done;
     } catch (const std::exception&) {  // a long trial may reach a state that the model refuses

@@ -1,16 +1,19 @@
-// What intervals show of a sub-step on the long way of halo::integrate, if the rates are a formula.
+// What lies on the straight way of a sub-step, on the long way of halo::integrate.
 //
 // A kink, a notch or a dip may change none of the rates that a sub-step samples. A formula's intervals clear
-// whole stretches of the way, so halving what they do not clear leads to it, however narrow it is.
+// whole stretches of the way, so halving what they do not clear leads to it, however narrow it is. A way that
+// they fail to clear is not taken. For other rates, only samples can lead to a dip.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <limits>
 #include <numeric>
 #include <optional>
 
 #include "halo/detail/ode_intervals.hpp"
+#include "halo/detail/ode_spikes.hpp"
 #include "halo/detail/ode_stages.hpp"
 
 namespace halo::detail {
@@ -26,13 +29,17 @@ concept HasRanges = requires(Rates& rates, const State& state) {
   rates.between(state, state);
 };
 
+enum class Dip : uint8_t { none, found, unknown };
+
 /// The straight way of a sub-step.
 template <size_t count, class Rates>
 class RangesOnWay {
  public:
   using State = std::array<double, count>;
 
-  RangesOnWay(Rates& rates, const State& start, const State& end) : rates_(rates), start_(start), end_(end) {}
+  /// No dip is sought within `small` of 0, where every variable lands anyway.
+  RangesOnWay(Rates& rates, const State& start, const State& end, const State& small)
+      : rates_(rates), start_(start), end_(end), small_(small) {}
 
   /// The share of the way that ends just behind its first kink, jump or pole. It is 1 if there is none but
   /// at the ends, or if the way is rough from its start on, as it is for a variable that rests at a pole.
@@ -51,45 +58,85 @@ class RangesOnWay {
     return kink ? *kink + shortest / 2 : 1;
   }
 
-  /// Whether a variable leaps over a dip in its own rate. The floor of a dip may be smooth, so smooth rates
-  /// are looked at too if `is_near_dip`. `noise` has the rounding error of each rate.
-  [[gnu::noinline]] bool passes_dip(bool is_near_dip, const State& noise) {
-    const auto ranges = rates_.between(start_, end_);
-    for (size_t i = 0; i < count; ++i) {
-      if ((is_near_dip || !ranges[i].is_smooth) && has_dip(i, noise[i], ranges[i].is_smooth)) return true;
+  /// Whether a variable leaps over a dip in its own rate. It looks at those whose ranges are rough, and at
+  /// those that `are_suspect`, since the floor of a dip may be smooth. `noise` has each rate's rounding
+  /// error.
+  [[gnu::noinline]] Dip dip(const std::array<bool, count>& are_suspect, const State& noise) {
+    std::array<bool, count> is_rough{};
+    if constexpr (HasRanges<Rates, State>) {
+      const auto ranges = rates_.between(start_, end_);
+      for (size_t i = 0; i < count; ++i) is_rough[i] = !ranges[i].is_smooth;
     }
-    return false;
+    for (size_t i = 0; i < count; ++i) {
+      if (start_[i] == end_[i] || !(is_rough[i] || are_suspect[i])) continue;
+      const bool is_smooth = HasRanges<Rates, State> && !is_rough[i];
+      const Limits limits{limit_for(start_, i, noise[i], is_smooth), limit_for(end_, i, noise[i], is_smooth)};
+      if (limits == Limits{standing, standing}) continue;
+      if (slower_than(limits, i, noise[i])) return Dip::found;
+      if (is_rough[i] && halvings_left_ == 0) return Dip::unknown;
+    }
+    return Dip::none;
   }
 
   /// The first place at which that variable does not go on, if its rate is exactly 0 there.
   std::optional<double> standstill(size_t own) {
-    const std::optional<double> place = slower_than(std::numeric_limits<double>::min(), own);
+    const std::optional<double> place = slower_than({standing, standing}, own, standing);
     return place && speed(start_, own, *place) == 0 && speed(end_, own, *place) == 0 ? place : std::nullopt;
   }
 
  private:
-  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back.
-  bool has_dip(size_t own, double noise, bool is_smooth) {
-    const double first = speed(start_, own, start_[own]), last = speed(start_, own, end_[own]);
+  /// Speeds: for the other variables as they start, and as they end.
+  using Limits = std::array<double, 2>;
+  static constexpr double standing = std::numeric_limits<double>::min();
+
+  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back. If
+  /// nothing drives it to the end, as before a drive sets in, it is any place at which it does not go on.
+  double limit_for(const State& others, size_t own, double noise, bool is_smooth) const {
+    const double first = speed(others, own, start_[own]), last = speed(others, own, end_[own]);
     // At a balance the signs are rounding error. But a variable creeps just as near to the tip of a notch.
     const double doubt = is_smooth || !(first > 0) ? noise : 0;
-    return last > doubt && rates_.between(start_, start_)[own].is_smooth &&
-           slower_than(std::max(std::min(first, last), 0.0) / 2 - doubt, own);
+    // One that ends where it would be driven back from its start is only following a stop that moves.
+    const bool drives = last > doubt && (first > 0 || &others == &start_);
+    return drives ? std::max(std::min(first, last), 0.0) / 2 - doubt : standing;
   }
 
   /// The place must stay put: one that moves can overtake the variable, and then has to be passed.
-  std::optional<double> slower_than(double low, size_t own) {
+  bool is_slower(const Limits& limits, size_t own, double place) const {
+    return speed(start_, own, place) < limits[0] && speed(end_, own, place) < limits[1];
+  }
+
+  /// Samples lead to a dip only if its flanks show in them.
+  std::optional<double> slower_than(const Limits& limits, size_t own,
+                                    double noise) requires(!HasRanges<Rates, State>) {
+    const size_t side = limits[1] > limits[0] ? 1 : 0;
+    const auto place_at = [&](double share) { return start_[own] + share * (end_[own] - start_[own]); };
+    const auto speed_at = [&](double share) {
+      return std::array{speed(side == 0 ? start_ : end_, own, place_at(share))};
+    };
+    const auto is_sought = [&](double share) {
+      return std::abs(place_at(share)) > small_[own] && is_slower(limits, own, place_at(share));
+    };
+    const auto share =
+        RatesOnWay(speed_at, speed_at(0), std::array{noise}).fall_below(limits[side], is_sought);
+    return share ? std::optional(place_at(*share)) : std::nullopt;
+  }
+
+  std::optional<double> slower_than(const Limits& limits, size_t own,
+                                    double /*noise*/) requires HasRanges<Rates, State> {
+    const auto is_sought = [&](double from, double to) {
+      return is_slower(limits, own, std::midpoint(from, to));
+    };
     const auto is_clear = [&](double from, double to) {
-      const Interval<double> speeds =
-          way(own) * rates_.between(with(start_, own, from), with(start_, own, to))[own];
-      return speeds.is_smooth && speeds.low >= low;
+      const auto is_clear_for = [&](const State& others, double limit) {
+        const Interval<double> speeds =
+            way(own) * rates_.between(with(others, own, from), with(others, own, to))[own];
+        return speeds.low >= std::min(limit / 2, 2 * limit);  // ranges are too wide, so this leaves room
+      };
+      return std::max(std::abs(from), std::abs(to)) <= small_[own] || is_clear_for(end_, limits[1]) ||
+             is_clear_for(start_, limits[0]);
     };
-    const auto is_slower = [&](double from, double to) {
-      const double middle = std::midpoint(from, to);
-      return speed(start_, own, middle) < low && speed(end_, own, middle) < low;
-    };
-    halvings_left_ = 2048;  // the flank of exp(-x * x) alone has 500 smooth stretches
-    return find(start_[own], end_[own], is_clear, is_slower);
+    halvings_left_ = 512;
+    return find(start_[own], end_[own], is_clear, is_sought);
   }
 
   double way(size_t own) const { return end_[own] > start_[own] ? 1 : -1; }
@@ -115,7 +162,7 @@ class RangesOnWay {
   }
 
   Rates& rates_;
-  State start_, end_;
+  State start_, end_, small_;
   int halvings_left_ = 0;
 };
 
