@@ -91,6 +91,24 @@ class RatesOnWay {
     return find(whole_, is_against) || (ends_agree && find_in_notch(i, is_against));
   }
 
+  /// Whether a rate has anywhere under half of its size at both ends.
+  bool sags(size_t i) const {
+    const double half = std::min(std::abs(whole_.rates[0][i]), std::abs(whole_.rates[gaps][i])) / 2;
+    return std::ranges::any_of(whole_.rates, [&](const State& at) { return std::abs(at[i]) < half; });
+  }
+
+  /// A share at which the first rate is below `limit`, and which `is_sought`.
+  std::optional<double> fall_below(double limit, const auto& is_sought) {
+    double share = 0;
+    const auto has_it = [&](const Stretch& stretch) {
+      for (size_t at = 1; at < gaps; ++at) {
+        if (stretch.rates[at][0] < limit && is_sought(share = stretch.share(at))) return true;
+      }
+      return false;
+    };
+    return find(whole_, has_it) || find_in_notch(0, has_it) ? std::optional(share) : std::nullopt;
+  }
+
  private:
   /// The rates at even gaps, along a part of the way.
   static constexpr size_t gaps = 8;
@@ -128,11 +146,15 @@ class RatesOnWay {
   }
 
   /// Halves the stretch until it is smooth or is the one sought, the rougher half first.
-  [[gnu::noinline]] bool find(const Stretch& stretch, const auto& is_sought) {
+  [[gnu::noinline]] bool find(const Stretch& stretch, const auto& is_sought, double outer = 0) {
     if (is_sought(stretch)) return true;
+    // A difference may vanish by chance, so one that is far below that of the `outer` stretch is doubted.
     const double rough = roughness(stretch);
-    if (rough * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 || halvings_left_-- <= 0)
+    if (std::max(rough, 0x1p-16 * outer) * std::sqrt(stretch.width) <= 1 || stretch.width < 0x1p-60 ||
+        halvings_left_-- <= 0) {
+      roughest_end_ = std::max(roughest_end_, rough);
       return false;
+    }
     std::vector<Stretch> halves(2);
     for (size_t side = 0; side < 2; ++side) {
       Stretch& half = halves[side];
@@ -142,10 +164,13 @@ class RatesOnWay {
       for (size_t at = 1; at < gaps; at += 2) sample(half, at);
     }
     if (roughness(halves[0]) < roughness(halves[1])) std::swap(halves[0], halves[1]);
-    if (find(halves[0], is_sought)) return true;
-    // Only rounding error stays as rough in both.
-    const bool is_noise = stretch.width < 1 && 16 * roughness(halves[1]) > rough;
-    return !is_noise && find(halves[1], is_sought);
+    const double earlier = std::exchange(roughest_end_, 0);
+    if (find(halves[0], is_sought, rough)) return true;
+    // Only rounding error stays as rough in both, and to the end. The flank of a spike in the other does not.
+    const bool is_noise = rough > 0x1p-16 * outer && stretch.width < 1 && 16 * roughness(halves[1]) > rough &&
+                          1024 * roughest_end_ > rough;
+    roughest_end_ = std::max(roughest_end_, earlier);
+    return !is_noise && find(halves[1], is_sought, rough);
   }
 
   /// A notch is ever less rough towards its tip. This closes in on the rate's smallest sample, for as long as
@@ -168,7 +193,8 @@ class RatesOnWay {
   Stretch whole_;
   State faintest_;  ///< the least roughness that counts
   State harmless_;
-  State usual_{};  ///< the size of each rate, as it seems from afar
+  State usual_{};            ///< the size of each rate, as it seems from afar
+  double roughest_end_ = 0;  ///< of the stretches that `find` has not halved
   int halvings_left_ = 256;
 };
 
