@@ -149,6 +149,24 @@ TEST(IntegrateAFormula, AKinkAddsNoMoreErrorToOtherRatesEither) {
   EXPECT_LT(worst, 1e-4);
 }
 
+/// In one sub-step, both estimates of this dose's error are small by chance.
+TEST(IntegrateAFormula, NoKinkAddsMuchMoreErrorToOtherRates) {
+  constexpr double duration = 0.8502548051616132;
+  const auto dose = [&](const auto& y, auto& change) {
+    const auto tent = 1 - lanes::abs(y[1] / duration - 0.2 - 12.651520917568273 / 40) * 4;
+    change = {9.737445117695342 * lanes::max(0, tent) - 8.419641035188821 * y[0], 1};
+  };
+  const double level = solved({0, 0}, duration, dose)[0];
+  std::array<double, 3> state{0, 0, 0.8862474587513134};
+  integrate(state, duration, [&](const auto& y) {
+    const auto [made, pace] = detail::evaluate(dose, std::array{y[0], y[1]});
+    return std::array{made, pace, 4.929535477132294 * (0.5 - y[2])};
+  });
+  const double error = std::abs(state[0] / level - 1);
+  ASSERT_GT(error, 3e-4) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the level is off by " << error;
+}
+
 /// Most of these are level to the last digit on both sides, so that no sample shows them.
 TEST(IntegrateAFormula, NoNotchIsPassed) {
   for_drawn_powers(10, [](auto power) {
