@@ -27,7 +27,8 @@ from harness import Process, halo, processes_using, wait_until
 
 BUNDLES = Path(__file__).with_name("releases")
 RELEASES = ["02fc94b", "1c83617", "ae355da"]
-DESCRIBED_RELEASES = ["3a395005", "03559665"]  # 0.2.0 and 0.3.0, whose runs hold their schema and sources
+# 0.2.0 to 0.4.0, whose runs hold their schema and sources
+DESCRIBED_RELEASES = ["3a395005", "03559665", "97f20e0d"]
 NODES = 4  # of which the last is drained
 FURTHER_STEPS = 10
 POND = ["sources/pond.cpp", "--seed=3", "--set=cells=30", "--set=appetite=0.2"]
@@ -129,14 +130,15 @@ class Bundle:
 
 
 def write_archives(release):
-    """Of the shipped models that use the libraries' structs, and of a model that clang++ has built."""
+    """Of the shipped models with the libraries' structs, a model that clang++ built, and one in Python."""
     with tempfile.TemporaryDirectory() as folder:
         bundle = Bundle(Path(folder))
         for name, words in LIBRARY_MODELS.items():
             bundle.halo("run", name, *words.split(), "--seed=1", "--steps=30", f"--dir=runs/{name}")
         words = ["sources/two_draws.cpp", "--seed=1", "--steps=3", "--dir=runs/two_draws"]
         bundle.halo("run", *words, env={"HALO_CXX": "clang++"})
-        for name in [*LIBRARY_MODELS, "two_draws"]:
+        bundle.halo("run", "sources/relay.py", "--seed=1", "--steps=3", "--dir=runs/relay")
+        for name in [*LIBRARY_MODELS, "two_draws", "relay"]:
             bundle.archive(name)
         shutil.rmtree(bundle.folder / "runs")
         bundle.write(BUNDLES / f"{release}-archives.tar.xz")

@@ -1,4 +1,4 @@
-"""What 0.2.0 and 0.3.0 stored opens and goes on. From 0.2.0 on, a run holds its model's schema and sources.
+"""What 0.2.0 and later releases stored opens and goes on. Such a run holds its model's schema and sources.
 
 A failure here means that a format has changed with no migration. Do not make the bundles anew to pass.
 """
@@ -14,7 +14,7 @@ from release_data import Stored, files_in, needs_x86, verified
 from test_earlier_releases import further, resume
 
 pytestmark = needs_x86
-RESULTS = {"3a395005": 1, "03559665": 2}
+RESULTS = {"3a395005": 1, "03559665": 2, "97f20e0d": 3}
 
 
 @pytest.fixture(params=DESCRIBED_RELEASES)
@@ -64,5 +64,12 @@ def test_so_does_an_archive(stored, name):
 @pytest.mark.parametrize("release", DESCRIBED_RELEASES)
 def test_the_structs_of_the_libraries_still_fit(release, model, run_dir):
     stored, name = Stored(f"{release}-archives", run_dir), f"archives/{model}"
+    stored.check_reading(name)
+    check_word_on_rules(stored, halo("reference", "--from", stored / name, *further(stored, name)))
+
+
+def test_a_model_in_python_goes_on_and_is_told_of_the_new_rules(run_dir):
+    stored, name = Stored("97f20e0d-archives", run_dir), "archives/relay"
+    shutil.rmtree(stored / "sources")
     stored.check_reading(name)
     check_word_on_rules(stored, halo("reference", "--from", stored / name, *further(stored, name)))
