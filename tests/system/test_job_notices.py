@@ -1,5 +1,6 @@
 """A job hears Slurm's first notice, however it comes. test_launchers.py has the real Slurm."""
 
+import contextlib
 import dataclasses
 import os
 import signal
@@ -7,7 +8,8 @@ import signal
 import pytest
 
 from batch_queue import ENDLESS, SHORT, last_announced, result_of
-from harness import wait_until
+from harness import processes_using, wait_until
+from known_bugs import expect, known_bug
 from networks import needs_root
 
 pytestmark = needs_root
@@ -40,6 +42,21 @@ def test_a_job_archives_at_a_signal_that_only_its_tasks_get(queue, name, code):
         job.finish(code)
     assert queue.require_right_latest(SHORT) >= announced
     assert not list(queue.scratch.iterdir())
+
+
+@known_bug("a job's script without exec", race=True)
+def test_so_does_one_whose_script_has_no_exec(queue):
+    """Slurm signals the script, and kills all the rest once that has ended."""
+    words = ("bash", "-c", 'halo job "$@"; exit', "script", queue.results, *ENDLESS.arguments(), *OPTIONS)
+    with queue.process(*words, SLURM_JOB_ID="1") as job:
+        announced = await_unarchived_step(queue, job)
+        job.popen.terminate()
+        job.popen.wait()
+        while left := processes_using(queue.folder):
+            for pid in left:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+    expect(queue.require_right_latest(SHORT) >= announced, "an announced step is in no archive")
 
 
 def test_a_job_outlasts_the_signal_of_one_machine_that_shuts_down(queue):

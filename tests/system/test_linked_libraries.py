@@ -214,14 +214,17 @@ def test_a_flag_that_halo_cannot_override_is_refused_there_too(name: str, tmp_pa
         compile_for_library(f"{compiler} {strict}", tmp_path / name, 0)
 
 
-@known_bug("a library's assignment of a struct begins on the left")
-def test_its_assignment_of_a_struct_begins_on_the_right(tmp_path: Path) -> None:
-    (tmp_path / "main.cpp").write_text("""struct V { int x, y; } v[3]; int n; int next() { return ++n; }
-        int main() { v[next()] = V{next(), 0}; return v[2].x; }""")
-    words = ["compile-plainly", "--last=-DHALO_LIBRARY", "--", "g++", "-std=c++20", "-O2"]
+@pytest.mark.parametrize("standard", ["c++98", "c++20"])
+@pytest.mark.parametrize("assignment", ["v[next()] = one(next())", "(next() > 0 ? v[2].x : v[0].x) = n + 1"])
+def test_its_assignments_begin_on_the_right(assignment: str, standard: str, tmp_path: Path) -> None:
+    assignment = assignment.replace("one(next())", "V{next(), 0}") if standard == "c++20" else assignment
+    (tmp_path / "main.cpp").write_text(f"""struct V {{ int x, y; }} v[3]; int n; int next() {{ return ++n; }}
+        V one(int x) {{ V made = {{x, 0}}; return made; }}
+        int main() {{ {assignment}; return v[2].x; }}""")
+    words = ["compile-plainly", "--last=-DHALO_LIBRARY", "--", "g++", f"-std={standard}", "-O2"]
     halo(*words, "-o", tmp_path / "main.o", "-c", tmp_path / "main.cpp")
     subprocess.run(["g++", "main.o", "-o", "main"], cwd=tmp_path, check=True)
-    expect(subprocess.run([tmp_path / "main"], check=False).returncode == 1, "it begins on the left")
+    assert subprocess.run([tmp_path / "main"], check=False).returncode == 1
 
 
 def test_nor_does_a_pragma_in_a_library_that_it_links_in_turn(tmp_path: Path) -> None:

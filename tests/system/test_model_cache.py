@@ -111,14 +111,22 @@ def check_other_headers(warm: Builder, folder: Path) -> None:
     assert warm.passes(".rest.ii") == 0 and seen_by(source) == 5
 
 
+def flip_a_bit(file: Path) -> None:
+    damaged = bytearray(file.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    file.write_bytes(damaged)
+
+
 def check_damage(warm: Builder, folder: Path) -> None:
-    cut, emptied, open_to_all, _ = sorted(warm.cache.rglob("*.gch"))[:4]
+    cut, emptied, open_to_all, flipped = sorted(warm.cache.rglob("*.gch"))[:4]
     os.truncate(cut, 1 << 20)
     os.truncate(emptied, 0)
     open_to_all.chmod(0o666)
+    flip_a_bit(flipped)
     warm.compile(source := observing(folder / "damaged", "6"))
-    assert seen_by(source) == 6 and warm.passes("c++-header") == 1
-    assert not cut.exists() and not emptied.exists() and open_to_all.stat().st_mode & 0o022 == 0
+    assert seen_by(source) == 6 and warm.passes("c++-header") == 4
+    assert min(cut.stat().st_size, emptied.stat().st_size) > 1 << 20
+    assert open_to_all.stat().st_mode & 0o022 == 0
 
 
 def test_headers_of_lanes_get_the_room_of_those_that_are_not_in_use(tmp_path: Path) -> None:
@@ -188,9 +196,7 @@ def test_nor_is_damaged_assembly_or_that_of_another_plugin_for_gcc_taken(tmp_pat
     shutil.rmtree(builder.cache / "headers")
 
     [assembly] = builder.cache.glob("*.assembly")
-    damaged = bytearray(assembly.read_bytes())
-    damaged[len(damaged) // 2] ^= 1
-    assembly.write_bytes(damaged)
+    flip_a_bit(assembly)
     builder.compile(source := observing(tmp_path / "b", "7"), program=program)
     assert builder.passes(" -S ") == 2 and seen_by(source) == 7
     shutil.rmtree(builder.cache / "headers")
@@ -198,6 +204,22 @@ def test_nor_is_damaged_assembly_or_that_of_another_plugin_for_gcc_taken(tmp_pat
     plugin.write_bytes(plugin.read_bytes() + b"\0")
     builder.compile(source, program=program)
     assert builder.passes(" -S ") == 2
+
+
+def test_nor_is_a_damaged_plugin_or_that_of_a_wrapper_before_its_edit(tmp_path: Path) -> None:
+    builder, source = Builder(tmp_path, "clang++"), observing(tmp_path / "model", "char(200)")
+    builder.compile(source)
+    sound = source.with_suffix(".so").read_bytes()
+    [plugin] = builder.cache.glob("*.so")
+    flip_a_bit(plugin)
+    builder.compile(source)
+    assert source.with_suffix(".so").read_bytes() == sound
+
+    (tmp_path / "c++").write_text(
+        'case "$*" in *-emit-llvm*) set -- -funsigned-char "$@";; esac; exec clang++ "$@"'
+    )
+    builder.compile(source)
+    assert seen_by(source) == 200
 
 
 def test_an_unqualified_abs_keeps_its_fraction(tmp_path: Path) -> None:

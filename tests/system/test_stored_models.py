@@ -51,18 +51,26 @@ def warnings_of(outcome):
     return [event["text"] for event in outcome.events("warning")]
 
 
-@pytest.fixture(scope="session")
-def earlier(tmp_path_factory):
-    """The program of another release: this one, with another version in its bytes."""
-    root = tmp_path_factory.mktemp("earlier")
+def another_release(version, root):
+    """Yields the program of another release: this one, with another version in its bytes."""
     (root / "bin").mkdir()
     for part in ("include", "lib", "share", "bin/etcd"):
         (root / part).symlink_to(BUILD / part)
     program = root / "bin/halo"
-    program.write_bytes(HALO.read_bytes().replace(f"{VERSION}\0".encode(), f"{EARLIER}\0".encode()))
+    program.write_bytes(HALO.read_bytes().replace(f"{VERSION}\0".encode(), f"{version}\0".encode()))
     program.chmod(0o755)
     yield program
     program.unlink()
+
+
+@pytest.fixture(scope="session")
+def earlier(tmp_path_factory):
+    yield from another_release(EARLIER, tmp_path_factory.mktemp("earlier"))
+
+
+@pytest.fixture
+def later(tmp_path_factory):
+    yield from another_release(EARLIER.replace("0", "9"), tmp_path_factory.mktemp("later"))
 
 
 def test_the_wheel_and_the_program_have_one_version_that_no_earlier_release_had():
@@ -191,7 +199,7 @@ def test_a_plugin_without_sources_goes_on_only_with_a_model_that_fits(earlier, t
     assert "Results may differ" in warning
 
 
-def test_a_model_of_several_files_that_cmake_has_built_is_built_again(earlier, tmp_path, run_dir):
+def test_a_model_of_several_files_that_cmake_has_built_is_built_again(later, tmp_path, run_dir):
     project = tmp_path / "project"
     write(project / "parts/gain.hpp", "double gain();\n")
     write(project / "gain.cpp", "#include <gain.hpp>\ndouble gain() { return GAIN; }\n")
@@ -206,7 +214,7 @@ def test_a_model_of_several_files_that_cmake_has_built_is_built_again(earlier, t
     )
     run(Scenario(plugin, 1), run_dir)
     shutil.rmtree(project)
-    resumed = halo("resume", run_dir, "--steps=4", "--json", program=earlier)
+    resumed = halo("resume", run_dir, "--steps=4", "--json", program=later)
     assert resumed.done["digest"] == reference(Scenario(write_model(tmp_path), 4)).done["digest"]
     assert warnings_of(resumed) == []
     assert "has been built again" in resumed.errors + resumed.output

@@ -1,6 +1,7 @@
 """The mistakes that docs/repeatable.md has listed under "What halo cannot see". Each should be refused."""
 
 import platform
+import signal
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from known_bugs import expect, known_bug
 from small_model import write_model
 from test_impure_setup import EXEMPT
 from test_linked_libraries import build_by_hand
+from test_plain_build import build_with_cmake
 from test_traces import on_lanes
 
 only_x86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="it has instructions of x86")
@@ -33,12 +35,11 @@ def two_cells(folder: Path, rules: list[str], compiler: str = "g++", lanes: bool
         folder,
         head=HEAD + "\n#include <halo/lanes.hpp>" * lanes,
         fields="int side = 0; double value = 0; HALO_PRIVATE(side, value)",
-        members="""int which = 0; double *opened, *fixed;
+        members="""int which = 0; double* opened;
             void parameters(halo::Parameters& list) { list.add("which", which, {0, 99}, ""); }""",
         setup="""world.size = {200, 20, 20};
             opened = pages(nullptr, PROT_NONE);
-            mprotect(opened, 4096, PROT_READ | PROT_WRITE);
-            fixed = pages((void*)0x200000000, PROT_READ | PROT_WRITE, MAP_FIXED);""",
+            mprotect(opened, 4096, PROT_READ | PROT_WRITE);""",
         populate="""for (const int side : {0, 1}) {
               const halo::Vec3 at{5.0 + 190 * side, 5, 5};
               if (plot.contains(at)) plot.add(Cell{side}, at);
@@ -72,11 +73,9 @@ UNSEEN = {
     "two_call_once": """if (self->side == 0) std::call_once(once[0], [] { got[0] = ++drawn; });
         if (self->side == 1) std::call_once(once[1], [] { got[1] = ++drawn; });
         self->value = got[self->side];""",
-    "fixed_address": "self->value = ++*fixed;",
     "address": "self->value = double(uintptr_t(&*self));",
     "out_of_bounds": """uint32_t table[2] = {}, *volatile first = table;  // the stack has addresses
         for (uint32_t i = 0; i < 256; ++i) self->value += first[i];""",
-    "errno": "errno = 0; volatile double x = __builtin_sqrt(self->side - 2); self->value = errno + (x < 0);",
 }
 ON_LAYOUTS = [*SEEN, *UNSEEN.values()]
 
@@ -90,6 +89,12 @@ def test_what_is_seen_by_now_fails_the_run(plugin: Path, tmp_path: Path) -> None
     for which, words in enumerate(SEEN.values()):
         scenario = Scenario(plugin, 3, f"which={which}")
         assert words in run(scenario, tmp_path / f"run{which}", "--nodes", 2, code=1).errors
+
+
+def test_memory_at_a_fixed_address_is_refused(tmp_path: Path) -> None:
+    setup = "fixed = pages((void*)0x200000000, PROT_READ | PROT_WRITE, MAP_FIXED);"
+    source = write_model(tmp_path, head=HEAD, members="double* fixed;", setup=setup, rule="++*fixed;")
+    assert "at a fixed address" in halo("describe", source, code=2).errors
 
 
 @known_bug("impurities that halo cannot see")
@@ -142,8 +147,6 @@ BY_COMPILER = {
     "padding": """struct Gap { char c; double x; }; Gap full, copy{};
         std::memset((void*)&full, 7, sizeof full), copy = full, full = {1, 2};
         self->value = ((volatile char*)&copy)[1] + 10 * ((volatile char*)&full)[1];""",
-    "assignment_to_a_choice": """int n = 1, a = 0, b = 0; const auto grow = [&] { return ++n; };
-        (grow() > 0 ? a : b) = n; self->value = a;""",
     "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
         const int sum = n + grow(); self->value = sum;""",
     "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;
@@ -189,10 +192,44 @@ def test_but_not_for_a_name_or_a_text_or_if_it_changes_no_result(tmp_path: Path)
     halo("describe", write_model(tmp_path, head=EXEMPT, rule="(void)__builtin_ia32_rdtsc();"))
 
 
-@known_bug("assembly that loosens the reference's arithmetic")
 @only_x86
 def test_so_is_one_that_is_given_as_bytes(tmp_path: Path) -> None:
     rule = 'float x = 3; asm(".byte 0xf3, 0x0f, 0x53, 0xc0" : "+Yz"(x)); self.move_by({x, 0, 0});'
-    outcome = halo("describe", write_model(tmp_path, rule=rule), code=None)
-    assert "does not compile" not in outcome.errors
-    expect(outcome.code == 2, "rcpss is accepted")
+    assert "the directive .byte" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
+
+
+def test_a_rule_that_reads_errno_is_refused(tmp_path: Path) -> None:
+    rule = "errno = 0; volatile double x = __builtin_sqrt(-self.uniform()); if (errno + x > 0) self.die();"
+    assert "it uses errno" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
+
+
+LOOP = "while (phase != 0) phase = (phase + 2) % 4;"  # An odd phase never gets there.
+ENDLESS_LOOP = f"int phase = self->phase; {LOOP} self->phase = phase;"
+
+
+def check_that_both_builds_loop(plugin: Path, run_dir: Path) -> None:
+    """The reference has no limit of its own. One that has left the loop out needs far less processor time."""
+    assert "a loop that never ends" in run(Scenario(plugin, 1), run_dir, "--rule-timeout=1", code=1).errors
+    limit = ["prlimit", "--cpu=5:5", "--core=0"]
+    assert (
+        halo("reference", *Scenario(plugin, 1).arguments(), prefix=limit, code=None).code == -signal.SIGKILL
+    )
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_a_loop_that_never_ends_is_not_left_out(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(tmp_path, fields="int phase = 1; HALO_PRIVATE(phase)", rule=ENDLESS_LOOP)
+    halo("compile", source, "--out", plugin := tmp_path / "cells.so", env={"HALO_CXX": compiler})
+    check_that_both_builds_loop(plugin, run_dir)
+
+
+def test_nor_is_it_in_a_library_of_a_cmake_project(run_dir: Path, tmp_path: Path) -> None:
+    head, rule = "int settled(int phase);", "self->phase = settled(self->phase);"
+    source = write_model(tmp_path, head=head, fields="int phase = 1; HALO_PRIVATE(phase)", rule=rule)
+    source.rename(tmp_path / "dots.cpp")
+    (tmp_path / "settle.cpp").write_text(f"int settled(int phase) {{ {LOOP} return phase; }}")
+    more = """add_library(settle STATIC settle.cpp)
+        set_target_properties(settle PROPERTIES POSITION_INDEPENDENT_CODE ON)
+        target_compile_options(settle PRIVATE -ffinite-loops)
+        target_link_libraries(model_dots PRIVATE settle)"""
+    check_that_both_builds_loop(build_with_cmake(tmp_path, more), run_dir)

@@ -54,7 +54,8 @@ def test_the_cache_follows_what_is_included_and_is_safe_to_share(tmp_path):
     for racer in racers:
         racer.finish()
     (plugin,) = cache.glob("*.so")
-    assert {entry.suffix or entry.name for entry in cache.iterdir()} == {".so", ".assembly", "headers"}
+    kinds = {entry.suffix.split("-")[0] or entry.name for entry in cache.iterdir()}
+    assert kinds == {".so", ".assembly", ".sum", "headers"}
     built = plugin.stat().st_mtime_ns
     first = digest_of(source, env=env)
     assert plugin.stat().st_mtime_ns == built

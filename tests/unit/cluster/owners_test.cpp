@@ -53,5 +53,20 @@ TEST(Owners, AYesDoesNotCoverARunThatHasComeSince) {
   EXPECT_FALSE(question_for(request, metadata));
 }
 
+TEST(Owners, ARequestThatNamesNoUserDeletesNobodysRun) {
+  for (const std::string& owner : {std::string("ada"), name_for_uid(0)}) {
+    Metadata metadata;
+    RunMetadata& run = *metadata.add_runs();
+    run.set_id(1);
+    run.set_phase(RUN_DONE);
+    *run.mutable_definition() = run_of_user(owner, 0);
+    wire::Request request;
+    request.mutable_submit()->set_forget_earlier_runs(true);
+    EXPECT_TRUE(question_for(request, metadata));
+    request.set_any_owner(true);
+    EXPECT_FALSE(question_for(request, metadata));
+  }
+}
+
 }  // namespace
 }  // namespace halo

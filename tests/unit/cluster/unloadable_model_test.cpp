@@ -85,5 +85,19 @@ TEST_F(UnloadableModel, TheRunFailsIfNoneCanAndIsResumedOnceTheyCan) {
   cluster.expect_right_ending(cluster.watch());
 }
 
+TEST_F(UnloadableModel, ARunThatHasSteppedWaitsThoughItEndedInOrder) {
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 10));
+  const uint64_t first = cluster.status().runs(0).run();
+  cluster.expect_right_ending(
+      cluster.run_until_saved(gossips(10), 10));  // Its model takes the other's place.
+  spoil_all_but({});
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(first, 30, done); });
+  cluster.world.run_for(60s);
+  const auto runs = cluster.status().runs();
+  const RunStatus& resumed = *std::ranges::find(runs, first, &RunStatus::run);
+  EXPECT_EQ(resumed.phase(), RUN_ACTIVE);
+  EXPECT_THAT(resumed.reason(), HasSubstr("cannot load the model: no libm"));
+}
+
 }  // namespace
 }  // namespace halo
