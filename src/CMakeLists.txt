@@ -1,5 +1,6 @@
 # The layers, lowest first. Each uses only those above it in this list.
 halo_add_layer(base halo_api fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
+set_source_files_properties(base/release.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")
 
 halo_add_layer(space halo_base)
 
@@ -12,7 +13,6 @@ halo_add_layer(lanes halo_agents PkgConfig::hwy)
 target_compile_options(halo_lanes PRIVATE -fno-strict-aliasing)  # a cell holds numbers of any type
 
 halo_add_layer(model halo_lanes halo_numerics PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
-set_source_files_properties(model/installation.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")
 # The cache of models may outlive this build, so its keys cover the code that rewrites and checks a model.
 file(GLOB builder ${CMAKE_CURRENT_SOURCE_DIR}/model/*pp)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${builder})

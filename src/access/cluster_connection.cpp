@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "access/run_folder.hpp"
+#include "base/release.hpp"
 #include "cluster/latest_runs.hpp"
 #include "host/machine.hpp"
 
@@ -75,6 +76,7 @@ ClusterConnection::ClusterConnection(const ClusterOptions& options, EventPrinter
                         printer) {
   if (options.only_looks)
     client_.amend_requests([](wire::Request& request) { request.set_only_looks(true); });
+  if (options.any_owner) act_for_any_owner();
   if (std::filesystem::is_directory(options.cluster)) {
     keep_requiring_going_on(loop_, RunFolder::existing(options.cluster), cluster.identity);
   }
@@ -82,11 +84,28 @@ ClusterConnection::ClusterConnection(const ClusterOptions& options, EventPrinter
 
 ClusterConnection::ClusterConnection(const ClusterFile& cluster, ClientOptions options, EventPrinter& printer)
     : printer_(printer),
-      network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
+      network_(loop_,
+               {.keys = keys_in(cluster.keys),
+                .encrypt_bulk = cluster.encrypt_bulk,
+                .called_other_release = std::bind_front(&ClusterConnection::note_other_release, this)}),
       client_(loop_, network_, completed(std::move(options), cluster, [this](const std::string& why) {
                 tell_if_it_lasts(why);
               })) {
   loop_.widen_background(usable_cores());
+  for (const Address& contact : cluster.contacts()) unrefused_contacts_.insert(contact);
+}
+
+void ClusterConnection::act_for_any_owner() {
+  client_.amend_requests([](wire::Request& request) { request.set_any_owner(true); });
+}
+
+void ClusterConnection::note_other_release(const Address& node, uint32_t release) {
+  other_release_ = fmt::format(
+      "node {} runs {}, and this is version {}. Use the nodes' release, or stop them all and start them with "
+      "this one: see docs/upgrading.md",
+      node, release_with_number(release), halo_version);
+  unrefused_contacts_.erase(node);
+  if (unrefused_contacts_.empty()) loop_.post([this] { throw BadInput(other_release_); });
 }
 
 RunStatus ClusterConnection::status_of_run(uint64_t number) {
@@ -133,10 +152,10 @@ void ClusterConnection::follow(WatchOrder order, const RunDefinition* asked,
   printer_.ended(run);
 }
 
-void ClusterConnection::raise(const Refusal& refusal) {
+void ClusterConnection::raise(const Refusal& refusal) const {
   if (refusal.question) throw NeedsConsent(refusal.text, *refusal.question);
   if (refusal.bad_input) throw BadInput(refusal.text);
-  throw std::runtime_error(refusal.text);
+  throw std::runtime_error(refusal.text + (other_release_.empty() ? "" : ". Also, " + other_release_));
 }
 
 void ClusterConnection::tell_if_it_lasts(const std::string& reason) {

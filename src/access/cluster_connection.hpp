@@ -21,6 +21,7 @@ struct ClusterOptions {
   std::vector<Address> via;
   std::optional<uint64_t> timeout_s;  ///< without it, a watch never gives up
   bool only_looks = false;            ///< as in wire::Request
+  bool any_owner = false;             ///< likewise
   bool watches = false;               ///< so its other requests do not give up either
 
   std::chrono::seconds patience() const {
@@ -52,6 +53,8 @@ class ClusterConnection {
 
   RealLoop& loop() { return loop_; }
   Client& client() { return client_; }
+  /// From now on the coordinator does not ask before it stops or deletes anybody's run.
+  void act_for_any_owner();
 
   /// Calls request(client, done), and runs the loop until that is answered. A refusal is thrown.
   template <class Value>
@@ -78,11 +81,15 @@ class ClusterConnection {
 
  private:
   ClusterConnection(const ClusterOptions& options, EventPrinter& printer, const ClusterFile& cluster);
-  [[noreturn]] static void raise(const Refusal& refusal);
+  [[noreturn]] void raise(const Refusal& refusal) const;
+  /// Throws BadInput from the loop, once all the nodes that the cluster's file names have been such.
+  void note_other_release(const Address& node, uint32_t release);
   /// A hold-up is told only if it lasts, since every start has a few short ones.
   void tell_if_it_lasts(const std::string& reason);
 
   EventPrinter& printer_;
+  std::set<Address> unrefused_contacts_;
+  std::string other_release_;  ///< what to say of the last node that had one
   RealLoop loop_;
   TcpNetwork network_;
   Client client_;

@@ -75,7 +75,7 @@ void Attempt::go_on() const {
 Archiver::Archiver(Plan plan, std::vector<Address> nodes)
     : plan_(std::move(plan)),
       nodes_(std::move(nodes)),
-      cluster_{.cluster = plan_.job.cluster_file(), .timeout_s = silence_s},
+      cluster_{.cluster = plan_.job.cluster_file(), .timeout_s = silence_s, .any_owner = true},
       spares_(plan_.job.spare_folders()) {
   series_.try_emplace(job::own_series, plan_.results, plan_.job.path.filename(), plan_.owner.get(),
                       plan_.start);

@@ -44,7 +44,7 @@ BatchJob::BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Al
     : allocation_(allocation),
       owner_(archives.owner),
       printer_(printer),
-      place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s},
+      place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s, .any_owner = true},
       cluster_(archives.job, allocation, machines),
       policy_(policy_for(times, archives.start, cluster_.addresses().size())),
       archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())),
@@ -301,7 +301,7 @@ void BatchJob::watch_for_a_moment() {
       has_watch_ended_ = true;
       answer.refusal ? policy_.replace_own_run(answer.refusal->text) : policy_.note_change();
     };
-    watch_.emplace(ClusterOptions{.cluster = place_.cluster}, printer_)
+    watch_.emplace(ClusterOptions{.cluster = place_.cluster, .any_owner = true}, printer_)
         .client()
         .watch(
             {.run = run_.run(),

@@ -124,7 +124,7 @@ ClusterStatus status_within_limit(const ClusterOptions& cluster, EventPrinter& p
 /// Nodes that are started again step on. Too few of them are silent, until they are told to do without the
 /// others, as the job itself would have told them.
 ClusterStatus bring_to_rest(const JobFolder& job) {
-  const ClusterOptions cluster{.cluster = job.cluster_file()};
+  const ClusterOptions cluster{.cluster = job.cluster_file(), .any_owner = true};
   EventPrinter printer(false);
   const auto status = [&] { return status_within_limit(cluster, printer); };
   if (FolderLock::is_held(job.path)) return status();  // The job lives, and its runs are its own to stop.

@@ -33,7 +33,7 @@ void add_any_owner_flag(CLI::App& command, bool& any_owner) {
 }
 
 void with_consent(ClusterConnection& connection, bool any_owner, const std::function<void()>& ask) {
-  if (any_owner) return ask();
+  if (any_owner) connection.act_for_any_owner();
   const auto agreed = std::make_shared<std::vector<uint64_t>>();
   connection.client().amend_requests([agreed, user = this_user()](wire::Request& request) {
     *request.mutable_user() = user;

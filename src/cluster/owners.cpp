@@ -31,6 +31,7 @@ std::string name_for_uid(uint32_t uid) { return fmt::format("uid {}", uid); }
 
 bool is_of_another(const RunDefinition& run, const wire::User& user) {
   if (run.owner().empty() || run.owner() == user.name()) return false;
+  if (user.name().empty()) return true;
   const std::string nameless = name_for_uid(user.uid());
   return run.owner_uid() != user.uid() || (run.owner() != nameless && user.name() != nameless);
 }
@@ -43,7 +44,7 @@ std::string name_and_owner(const RunDefinition& run) {
 }
 
 std::optional<wire::Question> question_for(const wire::Request& request, const Metadata& metadata) {
-  if (!request.has_user()) return std::nullopt;
+  if (request.any_owner()) return std::nullopt;
   wire::Question question;
   std::string_view verb;
   std::vector<std::string> runs;

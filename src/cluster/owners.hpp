@@ -13,7 +13,7 @@ namespace halo {
 std::string name_for_uid(uint32_t uid);
 
 /// False for a run without an owner. Names decide, since machines may number their users differently. Numbers
-/// decide only if either user has no name.
+/// decide only if either user has no login name. A `user` with nothing in it owns no run.
 bool is_of_another(const RunDefinition& run, const wire::User& user);
 
 /// Such as `named "long", submitted by "ada"`, with escapes for what a terminal would obey. Empty if the run

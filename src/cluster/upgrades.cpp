@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/release.hpp"
 #include "cluster/metadata.hpp"
 #include "cluster/metadata_file.hpp"
-#include "model/installation.hpp"
 #include "recording/segments.hpp"
 
 namespace halo {

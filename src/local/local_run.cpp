@@ -32,6 +32,7 @@ LocalRun::LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResourc
   } else if (system.medium == Medium::disk) {
     printer_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
   }
+  connection_.act_for_any_owner();  // It holds the folder's lock, and these nodes are its own.
   std::filesystem::remove(lock.pinned() / abandoned_mark);
   cluster_.supervise(connection_.loop());
   const Loop::Task each_time = [this] { interrupt(); };
@@ -86,6 +87,7 @@ void LocalRun::follow(const RunStatus& run, uint64_t from_event) {
 /// The program that started this one may have been killed. The first connection was left in mid-watch.
 void LocalRun::save_for_lost_reader() {
   ClusterConnection last(cluster_.file(), {.patience = std::chrono::seconds(30)}, printer_);
+  last.act_for_any_owner();
   if (last.status_of_run(0).phase() == RUN_ACTIVE) {
     const std::ofstream mark(lock_.pinned() / abandoned_mark);  // A failure must not prevent the save.
   }

@@ -4,7 +4,7 @@
 
 #include <halo/detail/plugin.hpp>
 
-#include "model/installation.hpp"
+#include "base/release.hpp"
 
 namespace halo {
 namespace {

@@ -2,8 +2,6 @@
 
 namespace halo {
 
-const char* const halo_version = HALO_VERSION;
-
 const Installation& installation() {
   static const Installation found = [] {
     const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");

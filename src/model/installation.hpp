@@ -5,8 +5,6 @@
 
 namespace halo {
 
-extern const char* const halo_version;
-
 struct Installation {
   std::filesystem::path program;  ///< the running executable
   std::filesystem::path headers, libraries, models, model_sources, shared_files;

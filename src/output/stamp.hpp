@@ -1,6 +1,7 @@
-// The stamp of a run's folder, an archive or a node's data folder: a file that names their format.
+// The stamp of a run's folder, an archive or a node's data folder: a file that names their release.
 //
-// It holds a number and the release that wrote it, such as "2 halo 0.3.0". Releases before 0.2 wrote none.
+// It holds the number of the release and its version, such as "5000 halo 0.5.0". Releases before 0.2 wrote
+// none, and those up to 0.4.0 had the formats 1 and 2 for numbers.
 #pragma once
 
 #include <filesystem>

@@ -27,7 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView input = std::as_bytes(std::span(data, size));
   try {
     const Greeting greeting = decode_greeting(input);
-    if (greeting.version == wire_version)
+    if (greeting.version == release_number())
       HALO_CHECK(decode_greeting(encode(greeting)).address == greeting.address);
   } catch (const Corrupt&) {
   }

@@ -16,8 +16,8 @@ std::string misdeed_of(SocketError error) {
 }
 
 std::string version_mismatch(uint32_t version) {
-  return fmt::format("it speaks version {} of the protocol, not {}; run one release of halo everywhere",
-                     version, wire_version);
+  return fmt::format("it runs {}, and this is version {}; run one release of halo everywhere",
+                     release_with_number(version), halo_version);
 }
 
 /// The socket must have no operation under way.
@@ -155,7 +155,7 @@ void Connection::await_greeting() { read_greeting(&Connection::on_greeting); }
 
 void Connection::on_greeting(const Greeting& greeting) {
   Greeting answer = owner_.greet(greeting.lane);
-  if (greeting.version != wire_version) {
+  if (greeting.version != release_number()) {
     return write_greeting(answer, [this, version = greeting.version] { fail(version_mismatch(version)); });
   }
   peer_ = greeting.address;
@@ -173,7 +173,10 @@ void Connection::on_greeting(const Greeting& greeting) {
 
 void Connection::on_answer(const Greeting& answer) {
   is_calling_ = awaits_answer_ = false;
-  if (answer.version != wire_version) return fail(version_mismatch(answer.version));
+  if (answer.version != release_number()) {
+    owner_.called_other_release(*this, answer.version);
+    return fail(version_mismatch(answer.version));
+  }
   if (answer.declined) return dial_again(redial_delay);
   agreed_ = answer;
   asio::async_write(socket_, asio::buffer(greeting_.data(), 1), then([this] { open(agreed_->in_clear); }));

@@ -29,6 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void wrote(Lane lane, size_t bytes) = 0;
     /// `misdeed` is empty unless the peer did something that the operator should hear of.
     virtual void failed(Connection& connection, const std::string& misdeed) = 0;
+    /// Comes before `failed`.
+    virtual void called_other_release(const Connection& connection, uint32_t release) = 0;
     /// Both ends have closed an idle connection. What was sent meanwhile is in its queue.
     virtual void parted(Connection& connection) = 0;
 

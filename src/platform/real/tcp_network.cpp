@@ -218,6 +218,10 @@ class TcpNetwork::Links final : Connection::Owner {
 
   void wrote(Lane lane, size_t bytes) override { sent_bytes[static_cast<size_t>(lane)] += bytes; }
 
+  void called_other_release(const Connection& connection, uint32_t release) override {
+    if (options_.called_other_release) options_.called_other_release(connection.peer(), release);
+  }
+
   void failed(Connection& connection, const std::string& misdeed) override {
     // A flood of them must not fill the disk with log.
     if (!misdeed.empty() && (++refusals_ <= refusals_always_logged || std::has_single_bit(refusals_))) {

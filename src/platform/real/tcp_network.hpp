@@ -29,6 +29,8 @@ class TcpNetwork final : public Network {
     size_t bulk_threads = 0;
     /// Likewise for the halo lane, whose listener they also call. If it is 1, that is the compute thread.
     size_t halo_threads = 0;
+    /// Is told, on the loop, of each call that such a peer answers. The call then fails.
+    std::function<void(const Address& peer, uint32_t release)> called_other_release = {};
   };
 
   /// Throws BadInput if the keys cannot be read or the address cannot be bound.

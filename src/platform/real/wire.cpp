@@ -32,7 +32,7 @@ Greeting decode_greeting(ByteView bytes) {
   Reader reader(bytes);
   if (text_of(reader.take(magic.size())) != magic) throw Corrupt("it does not speak halo's protocol");
   Greeting greeting{.version = reader.get<uint32_t>()};
-  if (greeting.version != wire_version) return greeting;
+  if (greeting.version != release_number()) return greeting;
   greeting.process = reader.get<uint64_t>();
   greeting.serial = reader.get<uint64_t>();
   greeting.lane = reader.get<Lane>();

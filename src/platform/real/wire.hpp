@@ -8,17 +8,16 @@
 #include <optional>
 #include <vector>
 
+#include "base/release.hpp"
 #include "platform/network.hpp"
 
 namespace halo {
 
-/// Raise it whenever processes of two builds could misunderstand each other, on any lane.
-constexpr uint32_t wire_version = 9;
 constexpr size_t greeting_bytes = 280;  ///< in every version, so that a mismatch can be named
 constexpr size_t max_address_bytes = 252;
 
 struct Greeting {
-  uint32_t version = wire_version;
+  uint32_t version = release_number();  ///< processes of two releases never talk
   Lane lane = Lane::control;
   bool in_clear = false;  ///< a wish from the caller, and the decision in the answer
   bool declined = false;  ///< in the answer: call again later, unless I have called you by then

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/release.hpp"
 #include "cluster/coordinator/upkeep/copy_policy.hpp"
 #include "cluster/metadata.hpp"
-#include "model/installation.hpp"
 #include "recording/segments.hpp"
 
 namespace halo {

@@ -369,7 +369,7 @@ TEST_F(TcpNetworkTest, SendsNothingToAnImpostor) {
 
 TEST_F(TcpNetworkTest, RefusesAnotherVersion) {
   call(keys, [](RawCaller& caller) {
-    EXPECT_EQ(caller.greet({.version = wire_version + 1, .address = "x:1"}).version, wire_version);
+    EXPECT_EQ(caller.greet({.version = release_number() + 1, .address = "x:1"}).version, release_number());
     caller.await_close();
   });
   EXPECT_THAT(log.str(), HasSubstr("run one release"));
