@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "agents/feedback.hpp"
+#include "branch/past_triggers.hpp"
 #include "branch/two_trials.hpp"
 #include "cluster/identity.hpp"
 #include "model/description.hpp"
@@ -50,6 +51,15 @@ bool may_have_read_clock(ByteView plugin, const Arm& arm, uint64_t step) {
   return has(HALO_NAMES_STEP) || std::ranges::any_of(moment.met_in, is_past);
 }
 
+/// Whether the two make the same of what the origin's model has put into its step 0. After the import of a
+/// file, that is at most its grids.
+bool begin_alike(const Branching& branching, const Model& one, const Model& other) {
+  const RunDefinition& origin = branching.origin->definition();
+  const bool is_imported = origin.ancestry().beginning() == Ancestry::IMPORTED_FILE;
+  return !differ_in_first_state(one, other, origin.seed(),
+                                is_imported ? std::nullopt : std::optional(branching.state.agents));
+}
+
 /// The steps before a branch, to be computed again.
 class PastOfBranch {
  public:
@@ -71,9 +81,6 @@ class PastOfBranch {
     own_start_.emplace(TrialStart{seed_of(origin.definition())});
     first_ = beginning_of(branching.origin, branching.own.model);
     root_ = root_of(origin);
-    // Conditions stay met in a branch, whatever its thresholds.
-    own_start_->foretold = branching.own.globals;
-    if (first_) first_->foretold = branching.own.globals;
   }
 
   uint64_t updates() const { return own_start_ ? updates_ : 0; }
@@ -91,10 +98,13 @@ class PastOfBranch {
   /// Whether `own`, which has the branch's code, makes the origin's past. `control` stands for the origin's
   /// model, and is null if that is not at hand. Call this apart.
   Agreement agreement_with(const ModelPtr& own, const ModelPtr& control) const {
-    if (!own_start_) return {};
+    // The origin's values have made a state that it was given, or have filled its gaps. So that state is a
+    // start for `own` only if its values would have done the same.
     const bool is_given = !branching_.origin->definition().import_hash().empty();
+    if (is_given && control && !begin_alike(branching_, *own, *control)) return {0, true};
+    if (!own_start_) return {};
     const bool can_compare = control && room_.holds(2 + int{is_given}),
-               has_step_0 = first_ && first_->step == 0;
+               has_step_0 = first_ && first_->step == 0 && (control || !is_given);
     if ((!can_compare || !has_step_0 || updates_ > updates_compared_singly) &&
         arrives(own, has_step_0 ? *first_ : *own_start_))
       return {end_};
@@ -127,18 +137,22 @@ class PastOfBranch {
   /// agrees.
   uint64_t first_step_with_other_feedback(const Trial& trial) const {
     uint64_t first = end_;
-    for (const GlobalValue& ours : trial.globals()) {
-      const bool is_condition = ours.type == GlobalValue::Type::met;
-      const auto saved = std::ranges::find_if(branching_.own.globals, [&](const GlobalValue& one) {
-        return one.type == ours.type && one.index == ours.index && (is_condition || one.step == ours.step);
-      });
-      // A branch may read what its origin did not keep, and then gets the reading's `at_first`.
-      const bool differs =
-          saved == branching_.own.globals.end()
-              ? is_condition
-              : saved->value != ours.value && !(std::isnan(saved->value) && std::isnan(ours.value));
-      if (differs) first = std::min(first, ours.step);
-    }
+    const auto look_up = [&](const std::vector<GlobalValue>& these, const std::vector<GlobalValue>& others) {
+      for (const GlobalValue& value : these) {
+        const auto other = std::ranges::find_if(others, [&](const GlobalValue& one) {
+          return one.type == value.type && one.index == value.index && one.step == value.step;
+        });
+        // A branch may read what its origin did not keep, and then gets the reading's `at_first`.
+        const bool differs =
+            other == others.end()
+                ? value.type == GlobalValue::Type::met
+                : other->value != value.value && !(std::isnan(other->value) && std::isnan(value.value));
+        if (differs) first = std::min(first, value.step);
+      }
+    };
+    const std::vector<GlobalValue> ours = trial.globals();
+    look_up(ours, branching_.own.globals);
+    look_up(branching_.own.globals, ours);
     return first;
   }
 
@@ -155,7 +169,7 @@ class PastOfBranch {
     }
     const ModelPtr model =
         load_model(branching_.run.plugin, settings, datasets_in(branching_.origin->stored_model()));
-    const TrialStart start{.seed = root_->seed(), .foretold = branching_.own.globals};
+    const TrialStart start{.seed = root_->seed()};
     Trial trial(model, start, room_, 2);
     trial.most_updates = updates_ + updates_always_tried;
     std::vector<Bytes> chunks;
@@ -165,8 +179,7 @@ class PastOfBranch {
     digest += digest_of(model->world, {.globals = globals});
     if (digest.hex() != origin.import_hash()) return std::nullopt;
     chunks.push_back(pack_globals(model->world, globals));
-    return TrialStart{seed_of(origin), origin.first_step(), origin.meter_reach(), std::move(chunks),
-                      start.foretold};
+    return TrialStart{seed_of(origin), origin.first_step(), origin.meter_reach(), std::move(chunks)};
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
@@ -236,13 +249,6 @@ Agreement agreement_apart(const PastOfBranch& past, const ModelChange& change) {
 
 bool holds_apart(const std::function<bool()>& claim) {
   return try_apart([&] { return claim() ? "yes" : "no"; }) == "yes";
-}
-
-[[noreturn]] void ask_about_past(const std::string& doubt, uint64_t step) {
-  throw BadInput(fmt::format(
-      "{}. If the change is meant to hold only from step {} on, {}. Otherwise {}run the "
-      "model without --from",
-      doubt, step, give_from_here, step == 0 ? "" : "branch from an earlier step with --from-step, or "));
 }
 
 /// An edit may be many changes, of which one that acts in the branch hides another that is over. So no
@@ -341,11 +347,7 @@ class SpentChanges {
 
   /// The same for a branch from step 0, whose whole past is the making of that state.
   bool is_idle_but_not_in_first_state(const std::string& what, const ModelChange& change) {
-    const auto differs = [&] {
-      return differ_in_first_state(*change.with(), *change.without(), branching_.origin->definition().seed(),
-                                   branching_.state.agents);
-    };
-    if (!holds_apart(differs)) return true;
+    if (holds_apart([&] { return begin_alike(branching_, *change.with(), *change.without()); })) return true;
     if (acts_later(change)) return false;
     ask_about_past(
         what + " is seen to change only the model's own first state, and this branch would take its origin's",
@@ -447,6 +449,7 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   const Submission& run = branching.run;
   SavedRun& origin = *branching.origin;
   const uint64_t step = branching.state.id.step;
+  refuse_past_triggers(branching.own, branching.control, origin, step);
   const TrialRoom room(run.model->world, branching.state.agents, branching.share);
   if (step != 0 &&
       (may_have_read_clock(run.plugin, branching.own, step) ||

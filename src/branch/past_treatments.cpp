@@ -263,9 +263,9 @@ bool differ_in_a_change(const Model& one, const Model& other) {
 /// A checksum of a model's own first state, or of evenly spaced plots and layers of it.
 class FirstStateSum final : detail::Nursery {
  public:
-  FirstStateSum(const Model& model, uint64_t seed, uint64_t agents) : world_(model.world) {
+  FirstStateSum(const Model& model, uint64_t seed, std::optional<uint64_t> agents) : world_(model.world) {
     constexpr uint64_t most_tried = uint64_t{1} << 26;
-    for (uint64_t plot = 0; plot < world_.plots().count(); plot += 1 + agents / most_tried)
+    for (uint64_t plot = 0; agents && plot < world_.plots().count(); plot += 1 + *agents / most_tried)
       model.rules->populate(world_, seed, plot, *this);
     const std::vector<SubstanceRule> substances = substance_rules(world_);
     for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
@@ -297,7 +297,8 @@ class FirstStateSum final : detail::Nursery {
 
 }  // namespace
 
-bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed, uint64_t agents) {
+bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed,
+                           std::optional<uint64_t> agents) {
   return !FirstStateSum(one, seed, agents).sum.is_surely(FirstStateSum(other, seed, agents).sum);
 }
 
@@ -332,6 +333,13 @@ bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const Bran
     }
   }
   return false;
+}
+
+void ask_about_past(const std::string& doubt, uint64_t step) {
+  throw BadInput(fmt::format(
+      "{}. If the change is meant to hold only from step {} on, {}. Otherwise {}run the "
+      "model without --from",
+      doubt, step, give_from_here, step == 0 ? "" : "branch from an earlier step with --from-step, or "));
 }
 
 void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step, bool is_certain) {

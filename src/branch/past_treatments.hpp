@@ -5,6 +5,7 @@
 // whole, or else counts as unknown. See journal/past-treatments.md.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,11 +37,15 @@ bool differ_in_schedule(const Model& one, const Model& other);
 bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const BranchPoint& point);
 
 /// Whether they are seen to make different first states. It holds neither. Of a vast one it tries only a
-/// part.
-bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed, uint64_t agents);
+/// part. `agents` is about how many they make, or nothing to compare only their grids.
+bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed,
+                           std::optional<uint64_t> agents);
 
 /// How each refusal of a branch names the user's word.
 inline constexpr std::string_view give_from_here = "give --from-here (also named --past-treatments)";
+
+/// Throws BadInput, which gives the user's choices for a branch that starts at `step`.
+[[noreturn]] void ask_about_past(const std::string& doubt, uint64_t step);
 
 /// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
 [[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,

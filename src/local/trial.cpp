@@ -63,7 +63,6 @@ Trial::Trial(const ModelPtr& model, const TrialStart& start, const TrialRoom& ro
                   .first_step = start.step,
                   .meter_reach = start.meter_reach,
                   .next_chunk = copies_of(start.chunks),
-                  .foretold = start.foretold,
                   .threads = room.threads_,
                   .most_bytes = room.most_bytes_ / (trials + int{start.chunks.has_value()}),
                   .steps_at_a_time = 1,

@@ -15,7 +15,6 @@ struct TrialStart {
   uint64_t step = 0;
   double meter_reach = 0;
   std::optional<std::vector<Bytes>> chunks;  ///< nothing for the model's own first state
-  std::vector<GlobalValue> foretold;         ///< as in UnsavedRun
 };
 
 /// What trials of one model, with about so many agents, may take of this machine.

@@ -117,9 +117,6 @@ class UnsavedRun::Parts {
     while (planned_step_ < std::min({step, feedback_->horizon(), last_step_})) {
       Moment moment = feedback_->next_moment();
       plan.through_step = ++planned_step_;
-      for (const GlobalValue& value : order_.foretold) {
-        if (value.type == GlobalValue::Type::met) moment.met_in[value.index] = value.step;
-      }
       has_met_ending_ |= moment.ends_run(world_);
       if (has_met_ending_ && !captured_) last_step_ = planned_step_;
       if (captured_ && planned_step_ == last_step_) plan.snapshots = {last_step_};

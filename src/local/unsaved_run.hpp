@@ -28,8 +28,6 @@ class UnsavedRun {
     uint64_t first_step = 0;
     double meter_reach = 0;
     std::function<Bytes()> next_chunk;  ///< as in Submission; null for the model's own first state
-    /// The conditions that these have as met are met in those steps, whatever is observed.
-    std::vector<GlobalValue> foretold;
     size_t threads = 1;
     uint64_t most_bytes = UINT64_MAX;
     uint64_t steps_at_a_time = 256;  ///< for `take`, which is as above

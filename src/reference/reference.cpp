@@ -94,9 +94,6 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   const World& world = model_->world;
   Feedback feedback(world, ledger_.step, globals_);
   moment_ = feedback.next_moment();
-  for (const GlobalValue& value : foretold_) {
-    if (value.type == GlobalValue::Type::met) moment_.met_in[value.index] = value.step;
-  }
   ledger_ = {.step = ledger_.step + 1};
   observations_.clear();
   recorded_ = RecordedRows(plan_.get(), ledger_.step);

@@ -44,8 +44,6 @@ class Reference {
   /// The same, but agents outside `boxes` are only seen: they do not act, and are gone afterwards.
   /// A part cannot know what the whole world observes in the step, so `observed` gives the ledger's numbers.
   void step_within(const std::vector<Box>& boxes, std::span<const double> observed = {});
-  /// The conditions that a later state's `globals` have as met are met in those steps, whatever is observed.
-  void meet_conditions_as_in(std::vector<GlobalValue> globals) { foretold_ = std::move(globals); }
   /// Whether the model has ended the run with this state.
   bool ended() const { return ended_; }
 
@@ -81,7 +79,7 @@ class Reference {
   Bytes agent_messages_;
   std::shared_ptr<const std::vector<SubstanceRule>> substances_;
   std::vector<PlainGrid> grids_;
-  std::vector<GlobalValue> globals_, foretold_;
+  std::vector<GlobalValue> globals_;
   Moment moment_;
   bool ended_ = false;
   Ledger ledger_;

@@ -5,6 +5,7 @@
 
 #include "access/opened_run.hpp"
 #include "agents/feedback.hpp"
+#include "base/release.hpp"
 #include "base/utf8.hpp"
 #include "branch/ancestry.hpp"
 #include "branch/past_rules.hpp"
@@ -15,7 +16,6 @@
 #include "host/user.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
-#include "model/installation.hpp"
 #include "model/isolation.hpp"
 #include "model/load.hpp"
 #include "model/parameters.hpp"
@@ -188,7 +188,6 @@ void check_treatments(const Submission& branch, const std::shared_ptr<SavedRun>&
       has_same_machine_code(plugin_in(origin.stored_model()), plugin_in(branch.plugin));
   if (has_same_code && !differs_in(RunIdentity::Part::values)) return;
   const bool is_edited = !has_same_code && likeness.differences.front().is_certain;
-  if (!is_edited && state.id.step == 0 && !root_of(origin)) return;  // No `populate` has made that state.
   // A copy, so that a trial is never the first caller of a static of the model that runs.
   const Arm own{load_model(branch.plugin, settings_of(branch.definition)), import.globals};
   const ModelPtr model = has_same_code
