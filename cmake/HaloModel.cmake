@@ -2,6 +2,8 @@
 macro(halo_set_model_flags)
   # For both builds. They come last, and so undo what a project's own flags may have turned on.
   set(HALO_ARITHMETIC_FLAGS -fno-fast-math -ffp-contract=off -fno-tree-vectorize -fno-tree-slp-vectorize -fno-openmp-simd)
+  # A loop that never ends could otherwise be left out, and the rule would go on from a state that it cannot reach.
+  list(APPEND HALO_ARITHMETIC_FLAGS -fno-finite-loops)
   set(HALO_MODEL_FLAGS ${HALO_ARITHMETIC_FLAGS} -fno-strict-aliasing -fwrapv)
   # A large frame would otherwise skip the guard below its stack, and write in whatever memory is there.
   list(APPEND HALO_MODEL_FLAGS -fstack-clash-protection)

@@ -5,10 +5,14 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <system_error>
+#include <vector>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/ownership.hpp"
+#include "model/files.hpp"
 
 namespace halo {
 namespace {
@@ -33,6 +37,18 @@ void refuse_shared_cache(const fs::path& cache) {
       fmt::format("another user could put code in {}: set HALO_CACHE to a folder of your own, in which only "
                   "you can write",
                   cache.string()));
+}
+
+/// The empty file that vouches for `entry` if that has the bytes which `file` has now. Two processes that put
+/// other bytes in one entry each leave their own, so neither can spoil the other's.
+fs::path voucher_for(const fs::path& entry, const fs::path& file) {
+  std::ifstream bytes(file, std::ios::binary);
+  std::string block(size_t{1} << 20, '\0');
+  std::vector<uint64_t> sums{checksum(view_of(entry.extension().string()))};  // Entries may share a stem.
+  while (bytes.read(block.data(), std::ssize(block)).gcount() != 0)
+    sums.push_back(checksum(view_of(block).first(bytes.gcount())));
+  return fs::path(entry).replace_extension(
+      fmt::format(".sum-{:016x}", checksum(std::as_bytes(std::span(sums)))));
 }
 
 }  // namespace
@@ -62,8 +78,14 @@ bool is_own_entry(const fs::path& entry, fs::file_type type) {
          (type == fs::file_type::directory ? S_ISDIR(status.st_mode) : S_ISREG(status.st_mode));
 }
 
+bool is_sound_entry(const fs::path& entry) {
+  std::error_code unknown;
+  return is_own_entry(entry) && fs::exists(voucher_for(entry, entry), unknown);
+}
+
 void put_in_cache(const fs::path& made, const fs::path& entry) {
   fs::permissions(made, fs::perms::group_write | fs::perms::others_write, fs::perm_options::remove);
+  write_file(voucher_for(entry, made), {});
   fs::rename(made, entry);
 }
 

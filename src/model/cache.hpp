@@ -18,7 +18,11 @@ ScratchFolder scratch_in_cache();
 bool is_own_entry(const std::filesystem::path& entry,
                   std::filesystem::file_type type = std::filesystem::file_type::regular);
 
-/// Moves a file from such a scratch folder to its place.
+/// Whether it is such a file, and has the bytes that put_in_cache gave it. No entry is synced, so a power cut
+/// may have damaged it, as may a disk.
+bool is_sound_entry(const std::filesystem::path& entry);
+
+/// Moves a file from such a scratch folder to its place, and notes its checksum beside it.
 void put_in_cache(const std::filesystem::path& made, const std::filesystem::path& entry);
 
 }  // namespace halo

@@ -1,16 +1,19 @@
 #include "model/compile.hpp"
 
-#include <elf.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
 #include <future>
+#include <sstream>
 #include <string>
 
 #include "base/checksum.hpp"
+#include "base/release.hpp"
 #include "base/scratch_folder.hpp"
+#include "model/assigned_choices.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
 #include "model/files.hpp"
@@ -30,6 +33,7 @@
 #include "model/shared_assembly.hpp"
 #include "model/sources.hpp"
 #include "model/suspensions.hpp"
+#include "model/unvouched_code.hpp"
 #include "model/zero_subtraction.hpp"
 #include "model/zeroing.hpp"
 
@@ -47,6 +51,25 @@ constexpr std::string_view fewer_headers =
     "-DR123_USE_X86INTRIN_H=0 -DR123_USE_XMMINTRIN_H=1 -DR123_USE_EMMINTRIN_H=1";
 /// So that a crash can name its line. They do not change the code.
 constexpr std::string_view line_tables = "-g1 -gz";
+
+/// Of the files that a command names, such as a script that adds an option only to some calls, or a library.
+std::string checksums_of_files_in(std::string command) {
+  std::erase_if(command, [](char letter) { return letter == '\'' || letter == '"'; });
+  const char* const path = std::getenv("PATH");
+  std::string checksums;
+  std::istringstream words(command);
+  for (std::string word; words >> word;) {
+    std::istringstream folders(fmt::format(".:{}", path != nullptr ? path : ""));
+    for (std::string folder; std::getline(folders, folder, ':');) {
+      const fs::path file = fs::path(folder) / word;
+      std::error_code unreadable;
+      if (!fs::is_regular_file(file, unreadable) || access(file.c_str(), R_OK) != 0) continue;
+      checksums += fmt::format("{:016x}", checksum(read_file(file)));
+      if (folder != "." || word.find('/') != std::string::npos) break;
+    }
+  }
+  return checksums;
+}
 
 /// A compiler's command, and the flags of its two builds of a model. cmake/HaloModel.cmake explains them.
 struct Compiler {
@@ -66,18 +89,11 @@ struct Compiler {
   std::string identity() const {
     // The command may be a script, which adds other options in another folder or after an edit.
     const std::string expanded = run_compiler(command, "-### -fsyntax-only -x c++ /dev/null");
-    return fmt::format("{} {} {} {} {} {} {} {} {}", halo_version, HALO_BUILDER_CHECKSUM,
+    return fmt::format("{} {} {} {} {} {} {} {} {} {}", halo_version, HALO_BUILDER_CHECKSUM,
                        is_clang() ? 0 : checksum(read_file(plugin_for_gcc())), command, fast_flags(),
-                       plain_flags(), line_tables, version, expanded);
+                       plain_flags(), line_tables, version, expanded, checksums_of_files_in(command));
   }
 };
-
-/// A power cut may have damaged it.
-bool is_fit_to_reuse(const fs::path& plugin) {
-  if (!is_own_entry(plugin)) return false;
-  const Bytes bytes = read_file(plugin);
-  return text_of(bytes).starts_with(ELFMAG) && !is_cut_short(bytes);
-}
 
 /// Writes the model to `text`, without its settings for the optimiser. Returns it with them.
 Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
@@ -87,6 +103,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
                            for_shell(installation().headers), for_shell(header_of_read_code()),
                            for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
+  if (!compiler.is_clang()) whole = bytes_of(with_ordered_choices(text_of(whole)));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   whole.append(view_of(mark_for_single_steps(text_of(whole))));
   write_file(text, view_of(with_regex_out_of_line(without_optimiser_settings(text_of(whole)))));
@@ -193,6 +210,7 @@ void read_part(Part& part, stored::Source& source) {
   refuse_loose_arithmetic(text_of(identity));
   refuse_misread_data(text_of(identity));
   refuse_compound_suspensions(text_of(identity));
+  refuse_unvouched_code(text_of(identity));
 
   // The stored files must be those that are compiled, even if one has just been saved.
   const stored::Source read = read_source(compiler.command, part.source, identity);
@@ -245,14 +263,14 @@ BuiltModel compile_model(const std::vector<SourceFile>& files) {
 
   // Warnings are kept beside the plug-in, so that they are shown every time and not only the first.
   const fs::path warnings = fs::path(built.plugin).replace_extension(".warnings");
-  if (is_fit_to_reuse(built.plugin)) {
-    if (fs::exists(warnings)) built.warnings = text_of(read_file(warnings));
+  if (is_sound_entry(built.plugin)) {
+    if (is_sound_entry(warnings)) built.warnings = text_of(read_file(warnings));
     return built;
   }
   built.warnings = build_plugin(parts);
   if (!built.warnings.empty()) {
     write_file(scratch / "warnings", view_of(built.warnings));
-    fs::rename(scratch / "warnings", warnings);
+    put_in_cache(scratch / "warnings", warnings);
   }
   put_in_cache(scratch / "model.so", built.plugin);
   return built;

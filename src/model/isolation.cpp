@@ -207,6 +207,10 @@ void refuse_outside_input(ByteView plugin) {
 
 bool declares_shared_writes(ByteView plugin) { return defines(plugin, writing_exemption); }
 
+bool mentions_shared_writes(std::string_view text) {
+  return text.find(writing_exemption) != std::string_view::npos;
+}
+
 void refuse_thread_locals(ByteView plugin) {
   bool has_any = false;
   for (const uint32_t type : {SHT_PROGBITS, SHT_NOBITS}) {

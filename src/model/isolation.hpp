@@ -31,6 +31,8 @@ std::string_view mark_for_waiting(std::string_view text);
 
 /// Whether it defines `halo_shared_writes_change_no_result`, so that its memory is to stay writable.
 bool declares_shared_writes(ByteView plugin);
+/// The same for one file's preprocessed text.
+bool mentions_shared_writes(std::string_view text);
 
 /// Throws BadInput, which names them, if it has thread_local variables and does not declare that.
 void refuse_thread_locals(ByteView plugin);

@@ -131,6 +131,8 @@ int print_all_to_new_text(char** text, const char* format, ...) noexcept {
 }
 
 void* map_pages(void* wanted, size_t bytes, int access, int flags, int file, off_t offset) noexcept {
+  if (is_filling() && (flags & MAP_FIXED) != 0 && !ModelHeap::is_in_any(wanted))
+    filling_heap->has_pages_elsewhere = true;
   if (!is_filling() || (flags & (MAP_ANONYMOUS | MAP_FIXED)) != MAP_ANONYMOUS)
     return mmap(wanted, bytes, access, flags, file, offset);
   void* const pages = aligned_or_null(getpagesize(), bytes);

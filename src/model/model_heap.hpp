@@ -4,6 +4,7 @@
 // replaces the program's operator delete, which tells them by their address.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <map>
 #include <memory>
@@ -31,6 +32,9 @@ class ModelHeap : public std::enable_shared_from_this<ModelHeap> {
   std::vector<std::span<std::byte>> mappings();
   bool is_writable();
   void set_writable(bool writable);
+
+  /// Whether the model, as it filled this heap, has also mapped pages at an address of its own choice.
+  std::atomic<bool> has_pages_elsewhere = false;
 
  private:
   /// Mappings that no other memory shares a granule with.

@@ -290,6 +290,11 @@ ModelMemory::~ModelMemory() {
 void ModelMemory::set_up(const std::function<void()>& setup) {
   setup_stack_.run(setup);
   setup_stack_.close();
+  if (!heaps_.front()->has_pages_elsewhere) return;
+  throw BadInput(
+      "it maps memory at a fixed address, where halo could not keep rules from changing it: leave out "
+      "MAP_FIXED. If "
+      "no result depends on that memory, declare halo_shared_writes_change_no_result (docs/repeatable.md)");
 }
 
 void ModelMemory::freeze(void* library) {

@@ -35,6 +35,7 @@ class ModelMemory {
   /// A block of the model's heap, which operator delete frees.
   void* allocate(size_t bytes) { return heaps_.front()->allocate(bytes, 1); }
   /// Runs `setup` on a stack that is then closed, so that any later use of its local variables faults.
+  /// Throws BadInput if the model has memory that cannot be made read-only.
   void set_up(const std::function<void()>& setup);
 
   /// `library` is the plug-in's handle from dlopen.

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "model/assigned_choices.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/elf_sections.hpp"
 #include "model/files.hpp"
@@ -22,6 +23,7 @@
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
 #include "model/suspensions.hpp"
+#include "model/unvouched_code.hpp"
 #include "model/zero_subtraction.hpp"
 #include "model/zeroing.hpp"
 
@@ -43,8 +45,9 @@ std::string compile_for_library(std::string compile, const std::string& source, 
   const bool is_header = object.ends_with(".gch") || object.ends_with(".pch"), is_cpp = text.ends_with(".ii");
   if (is_cpp && !is_header) compile += " -include " + for_shell(header_of_read_code());
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
-  const std::string written(text_of(read_file(text))),
-      plain = without_optimiser_settings(written, /*keeps_threads=*/true);
+  const std::string written(text_of(read_file(text)));
+  std::string plain = without_optimiser_settings(written, /*keeps_threads=*/true);
+  if (is_cpp && !is_clang(compile)) plain = with_ordered_choices(plain);
   const std::string order = is_cpp ? flags_for_order_alone(compile, text + ".plugin.ii") : "";
   const auto build = [&](const std::string& from, std::string_view flags) {
     write_file(text, view_of(from));
@@ -121,6 +124,7 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
+  refuse_unvouched_code(written);
   std::string rewritten = written;
   if (!is_c) {
     refuse_compound_suspensions(written);
@@ -128,6 +132,7 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
     if (checked != written) compile += without_link_time_optimisation;
     rewritten =
         with_plain_complex_arithmetic(with_regex_out_of_line(checked)).append(mark_for_single_steps(written));
+    if (!is_clang(compile)) rewritten = with_ordered_choices(rewritten);
   }
   write_file(text, view_of(without_optimiser_settings(rewritten)));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text, {});

@@ -40,7 +40,7 @@ struct HeaderFiles {
         said(fs::path(seen).replace_extension(".said")),
         compiled(fs::path(seen).replace_extension(".gch")) {}
 
-  bool are_ready() const { return is_own_entry(compiled) && is_own_entry(said); }
+  bool are_ready() const { return is_sound_entry(said) && is_sound_entry(compiled); }
 
   fs::path seen;    ///< empty; whoever precompiles the headers locks it
   fs::path failed;  ///< empty; its time is that of the last vain try
@@ -71,13 +71,6 @@ bool make_room_for_headers(const fs::path& folder) {
   return !is_full();
 }
 
-/// g++ would take a file whose middle a power cut has lost.
-void put_durably_in_cache(const fs::path& made, const fs::path& entry) {
-  const Descriptor file(open(made.c_str(), O_RDONLY | O_CLOEXEC));
-  if (fsync(file.number()) != 0) throw std::system_error(errno, std::generic_category());
-  put_in_cache(made, entry);
-}
-
 /// Precompiling costs as much as three builds save, so headers that come only once are not worth it. Nobody
 /// waits for another process that is at it. Returns whether the files are ready.
 bool precompile_if_seen_before(const HeaderFiles& files, const std::string& command, std::string_view headers,
@@ -101,8 +94,8 @@ bool precompile_if_seen_before(const HeaderFiles& files, const std::string& comm
     write_file(files.failed, {});
     return false;
   }
-  put_durably_in_cache(said, files.said);
-  put_durably_in_cache(compiled, files.compiled);
+  put_in_cache(said, files.said);
+  put_in_cache(compiled, files.compiled);
   return true;
 } catch (const std::system_error&) {
   return false;  // such as a full disk, on which the model itself may still fit

@@ -69,7 +69,7 @@ std::string SharedAssembly::flag() const {
 }
 
 std::optional<Assembly> SharedAssembly::find() const {
-  if (entry_.empty() || !is_own_entry(entry_)) return std::nullopt;
+  if (entry_.empty() || !is_sound_entry(entry_)) return std::nullopt;
   const Bytes frame = read_file(entry_);
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > uint64_t{1} << 32) return std::nullopt;
@@ -91,10 +91,9 @@ Assembly SharedAssembly::keep(Assembly compiled, const std::filesystem::path& sc
   if (can_move(compiled.fast) && can_move(compiled.plain)) {
     const std::string all = compiled.fast + '\0' + compiled.plain + '\0' +
                             boost::replace_all_copy(compiled.warnings, folder_, any_folder);
-    const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> zstd(ZSTD_createCCtx(), ZSTD_freeCCtx);
-    ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1);  // against a power cut
     std::string frame(ZSTD_compressBound(all.size()), '\0');
-    const size_t length = ZSTD_compress2(zstd.get(), frame.data(), frame.size(), all.data(), all.size());
+    const size_t length =
+        ZSTD_compress(frame.data(), frame.size(), all.data(), all.size(), ZSTD_CLEVEL_DEFAULT);
     HALO_CHECK(ZSTD_isError(length) == 0);
     write_file(scratch, view_of(frame).first(length));
     put_in_cache(scratch, entry_);

@@ -44,7 +44,9 @@ fs::path plugin_for_gcc() { return fs::absolute(installation().libraries / "halo
 std::string flags_for_order_alone(const std::string& compile, const fs::path& probe) {
   if (is_clang(compile)) return "";
   refuse_gcc_without_plugins(compile, probe);
-  return plugin_flags() + " -flifetime-dse=1";  // constructors then have no mark to turn into zeros
+  // Constructors then have no mark to turn into zeros, and the assignment of a struct stays a call, which the
+  // plug-in can order.
+  return plugin_flags() + " -flifetime-dse=1 -fno-elide-constructors";
 }
 
 std::string compile_with_zeroing(const std::string& compile, const fs::path& input, const std::string& stage,

@@ -21,3 +21,20 @@ __attribute__((used, section(".text.halo_detours"))) static int halo_detour_of_o
                                                                                     void (*work)()) {
   return halo_call_read_once ? halo_call_read_once(flag, work) : halo_call_any_once(flag, work);
 }
+
+// For g++, halo puts this round a `?:` that is assigned to. See src/model/assigned_choices.hpp.
+#if __cplusplus >= 201103L
+template <class Chosen>
+constexpr Chosen&& halo_chosen(Chosen&& chosen) noexcept {
+  return static_cast<Chosen&&>(chosen);
+}
+#else
+template <class Chosen>
+Chosen& halo_chosen(Chosen& chosen) {
+  return chosen;
+}
+template <class Chosen>
+Chosen halo_chosen(const Chosen& chosen) {
+  return chosen;
+}
+#endif
