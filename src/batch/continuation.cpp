@@ -7,10 +7,13 @@
 
 #include "access/opened_run.hpp"
 #include "base/presence.hpp"
+#include "base/release.hpp"
+#include "base/scratch_folder.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/identity.hpp"
 #include "migrate/released_datasets.hpp"
 #include "model/description.hpp"
+#include "model/files.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "model/sources.hpp"
@@ -111,6 +114,14 @@ void inherit_options(const RunDefinition& earlier, const EngineOptions& given, R
   if (run.rule_timeout_seconds() == 0) run.set_rule_timeout_seconds(earlier.rule_timeout_seconds());
 }
 
+/// False if the stored `model` is of another release, and lacks its sources, or the job names a plug-in that
+/// was built for this one. That may link what the sources alone do not give.
+bool can_do_without_named_model(ByteView model, const ScenarioOptions& asked) {
+  const stored::Description description = description_of_run(model);
+  return is_for_this_release(description) ||
+         (can_rebuild(description.source()) && !asked.model.model.ends_with(".so"));
+}
+
 /// What a job's words mean for the chain whose latest archive it has found.
 class ChainRequest {
  public:
@@ -128,12 +139,7 @@ class ChainRequest {
   }
 
   const JobOrigin& origin() const { return origin_; }
-  /// False if the archive is of another release, and lacks the sources of its model, or the job names a
-  /// plug-in that was built for this one. That may link what the sources alone do not give.
-  bool has_own_model() const {
-    return is_for_this_release(description_of_run(archive_->stored_model())) ||
-           (can_rebuild(held_.source) && !asked_.model.model.ends_with(".so"));
-  }
+  bool has_own_model() const { return can_do_without_named_model(archive_->stored_model(), asked_); }
 
   /// Where the sources cannot be compared, to name a model is to say that it is the chain's.
   void require_named_model(EventPrinter& printer) const {
@@ -267,14 +273,19 @@ Submission begin_again(ScenarioOptions asked, const JobFolder& start, EventPrint
   RunDefinition began;
   if (!began.ParseFromString(string_of(read_file(kept_definition(start)))))
     throw BadInput(fmt::format("{} is damaged: submit the job anew", kept_definition(start).string()));
-  asked.model.model = kept_model(start);
+  Bytes model = read_file(kept_model(start));
+  const std::string named = can_do_without_named_model(model, asked) ? "" : asked.model.model;
+  if (std::optional<Bytes> renewed = renewed_model(model, began, named, printer)) model = std::move(*renewed);
+  began.set_engine_version(halo_version);  // which computes every step
+  const ScratchFolder scratch;
+  write_file(scratch / "model.so", model);
+  asked.model.model = scratch / "model.so";
   asked.model.given = {.settings = settings_of(began)};
   asked.seed = began.seed();
   asked.from_here = asked.other_compiler = true;  // The first start has settled those.
   if (!first_state_in(asked).empty()) asked.from_step = began.first_step();
   if (fs::is_regular_file(asked.from)) asked.from_run = began.job_origin().run();
   Submission submission = asked.prepare(printer);
-  Bytes model = read_file(kept_model(start));
   const Likeness likeness =
       compare(RunIdentity(model, began), RunIdentity(submission.plugin, submission.definition));
   if (!likeness.is_same()) {

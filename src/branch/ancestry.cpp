@@ -122,7 +122,8 @@ void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const
       then, now,
       std::ranges::count(likeness.differences, RunIdentity::Part::code, &Likeness::Difference::part) != 0,
       added);
-  if (added.changes().empty() && releases == then.release.version()) return;
+  if (added.changes().empty() && releases == then.release.version())
+    return migrate::admit_unknown_releases(origin.definition(), ancestry);
   added.set_model_name(origin.definition().model_name());
   added.set_source(source_checksum(then));
   added.set_release(releases);
@@ -134,6 +135,7 @@ void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const
   added.set_step(state.id.step);
   added.set_digest(state.digest.hex());
   *ancestry.add_origins() = std::move(added);
+  migrate::admit_unknown_releases(origin.definition(), ancestry);
 }
 
 void keep_earlier_models(Submission& run, SavedRun& origin, EventPrinter& printer) {
@@ -166,6 +168,7 @@ void keep_earlier_models(Submission& run, SavedRun& origin, EventPrinter& printe
 
 Ancestry whole_ancestry(const RunDefinition& run, const stored::Description& description) {
   Ancestry whole = migrate::ancestry_of(run, description);
+  migrate::admit_unknown_releases(run, whole);
   for (int index = 1; index < whole.origins_size(); ++index) {
     const Ancestry::Origin& before = whole.origins(index - 1);
     Ancestry::Origin& origin = *whole.mutable_origins(index);

@@ -1,5 +1,8 @@
 #include "cluster/coordinator/epochs/model_supply.hpp"
 
+#include "cluster/metadata_file.hpp"
+#include "cluster/upgrades.hpp"
+
 namespace halo {
 namespace {
 
@@ -39,6 +42,10 @@ bool ModelSupply::load(const RunMetadata& run, std::string& waiting, std::string
   if (loading_run_ != run.id() && (!has_failed_ || !models.result().has_failure())) begin_load(run);
   if (loading_run_ == run.id()) return false;
 
+  if (awaits_upgrade(run.definition())) {
+    waiting = words_for_awaited_upgrade(run);
+    return false;
+  }
   send_trials(run, fetched_plugin_, /*also_to_untried=*/true);
   bool all_have_failed = membership_.settled() && membership_.since_last_arrival() > time_for_others_to_join;
   for (const auto& [name, member] : membership_.members()) {
@@ -49,7 +56,8 @@ bool ModelSupply::load(const RunMetadata& run, std::string& waiting, std::string
       fmt::format("node {} cannot load the model: {}", services_.name, models.result().failure());
   waiting = "waiting for machines: " + text;
   // The machines that were stepping the run may come back, unless it has only this one.
-  if (all_have_failed && (!run.stepping() || run.definition().share_machines())) fatal = text;
+  const bool has_stepped = run.stepping() || progress_of(run) > run.definition().first_step() + 1;
+  if (all_have_failed && (!has_stepped || run.definition().share_machines())) fatal = text;
   return false;
 }
 
