@@ -11,7 +11,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 
 #include "base/confinement.hpp"
@@ -36,6 +38,8 @@ struct OnlyFile {
   int descriptor = -EACCES;
 } only_file;
 
+std::atomic<bool> has_read_confined = false;  ///< so that only the first child warns
+
 int open_only_file(std::string_view path) {
   if (path != only_file.path) return -EACCES;
   if (only_file.descriptor < 0) return only_file.descriptor;
@@ -43,7 +47,15 @@ int open_only_file(std::string_view path) {
   return static_cast<int>(syscall(SYS_dup, only_file.descriptor));
 }
 
-void confine_to(const std::string& file, std::initializer_list<int> outputs) {
+/// It may hold tokens and passwords, which a reader that a file has taken over could put among the rows.
+void wipe_environment() {
+  for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with("HDF5_")) explicit_bzero(*variable, std::strlen(*variable));
+  }
+}
+
+/// Returns false if the kernel cannot do that.
+bool confine_to(const std::string& file, std::initializer_list<int> outputs) {
   namespace fs = std::filesystem;
   for (const fs::path& link : std::vector<fs::path>(fs::directory_iterator("/proc/self/fd"), {})) {
     const int number = std::stoi(link.filename());
@@ -52,12 +64,13 @@ void confine_to(const std::string& file, std::initializer_list<int> outputs) {
   }
   const int descriptor = open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   only_file = {file, descriptor < 0 ? -errno : descriptor};
+  wipe_environment();
   // clang-format off
-  confine(open_only_file, {SYS_dup, SYS_lseek, SYS_flock, SYS_fstatfs, SYS_ftruncate, SYS_setitimer,
+  return confine(open_only_file, {SYS_dup, SYS_lseek, SYS_flock, SYS_fstatfs, SYS_ftruncate, SYS_setitimer,
 #ifdef __x86_64__
-                           SYS_stat, SYS_lstat, SYS_readlink,
+                                  SYS_stat, SYS_lstat, SYS_readlink,
 #endif
-                           SYS_readlinkat, SYS_madvise});
+                                  SYS_readlinkat, SYS_madvise});
   // clang-format on
 }
 
@@ -70,7 +83,13 @@ void confine_to(const std::string& file, std::initializer_list<int> outputs) {
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGPROF}) std::signal(signal, SIG_DFL);
   std::string text(1, done);
   try {
-    if (readable != nullptr) confine_to(*readable, {fileno(out), fileno(report), STDERR_FILENO});
+    if (readable != nullptr && !confine_to(*readable, {fileno(out), fileno(report), STDERR_FILENO}) &&
+        !has_read_confined) {
+      fmt::print(stderr,
+                 "halo: warning: this kernel has no seccomp, so the HDF5 library reads {} with your rights. "
+                 "Import only files that you trust.\n",
+                 *readable);
+    }
     ApartOutput output(out);
     ApartOutput::show_progress();
     work(output);
@@ -94,6 +113,7 @@ std::shared_ptr<std::FILE> read_in_child(const std::string& file,
   if (child < 0)
     throw std::system_error(errno, std::generic_category(), "cannot start a process to read " + file);
   if (child == 0) be_child(work, out.get(), report.get(), is_confined ? &file : nullptr);
+  if (is_confined) has_read_confined = true;
   while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
 
   const std::string text = text_in(report.get());
