@@ -691,4 +691,14 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [stop-beside-a-frozen-node-was-not-set-up.md](stop-beside-a-frozen-node-was-not-set-up.md) | Three cases of a pending stop were now and then not set up |
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
+| [releases-accept-each-other.md](releases-accept-each-other.md) | Releases accepted each other |
+| [proof-of-a-branch-is-told-the-answer.md](proof-of-a-branch-is-told-the-answer.md) | A branch's proof was told the answer |
+| [endless-loop-is-left-out.md](endless-loop-is-left-out.md) | The compiler left out a loop that never ends |
+| [build-takes-what-it-cannot-vouch-for.md](build-takes-what-it-cannot-vouch-for.md) | The build took code that it could not vouch for |
+| [assignment-to-a-choice.md](assignment-to-a-choice.md) | g++ read the right side of two assignments last |
+| [damaged-cache-is-run.md](damaged-cache-is-run.md) | A damaged entry of the cache was run |
+| [upgrade-fails-an-active-run.md](upgrade-fails-an-active-run.md) | A run failed while it waited for its upgrade |
+| [requeued-job-is-refused-after-upgrade.md](requeued-job-is-refused-after-upgrade.md) | A job that was requeued across an upgrade was refused |
+| [chain-credits-the-wrong-release.md](chain-credits-the-wrong-release.md) | A chain of jobs credited its steps to the wrong release |
+| [reader-of-hdf5-sees-the-environment.md](reader-of-hdf5-sees-the-environment.md) | The reader of HDF5 saw the environment |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |

@@ -28,6 +28,7 @@ The node's watchdog uses SIGUSR2, so a task unblocks that one while it starts it
 Under mpirun inside a Slurm job, Open MPI's daemons are the step's tasks. They died of the notice, and all nodes with them. So `--hosts` now goes through `srun` if all are the job's own machines.
 
 **Not mended.** mpirun still starts hosts that Slurm does not know by those names. A script that runs `halo job` without `exec` dies of a signal to the shell, and Slurm then kills the job's process.
+We found no way for a child to keep its shell alive. A stopped shell holds a signal back, but Slurm sends SIGCONT before its SIGTERM. To refuse such a script would stop every job that has a line after `halo job`.
 
 **Test.** `test_job_notices.py`, `JobWithARun` in `tests/unit/job`, and with the real Slurm `test_a_preempted_slurm_job_archives_in_its_grace_time`. In the case above the job now begins to end within a second, and archives the step that it has reached.
 

@@ -10,4 +10,4 @@ each voxel is from each saturation.
 **The manual was wrong instead.** It promised both "to rounding" and "about six digits". Neither holds: with a diffusion of 10^5 in place of 600, the total is off by 10^-5 after 1,000 steps, since the error goes on when the box is full.
 What is bounded is the error of one step, as a share of the saturation times the voxel's own clearance times the step. In 16 settings, with diffusions of 1 to 10^7, four saturations and 1 to 100 sub-steps, the worst was 1.5 · 10^-8. The manual now says 2 · 10^-8.
 
-**The test.** `meter_of_a_perfect_source_drifts.py` checks that bound in each of 1,000 steps, for three diffusions.
+**The test.** `meter_of_a_perfect_source_drifts.py` checks that bound in each of 1,000 steps, for three diffusions. A weaker promise is no fix, so the bug is open, and `meter_of_a_perfect_source_loses_digits.py` shows it.
