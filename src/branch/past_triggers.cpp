@@ -62,7 +62,7 @@ std::optional<std::vector<uint64_t>> met_by_ledger(const World& world, SavedRun&
 }
 
 std::string words_for_meeting(uint64_t step) {
-  return step == Trigger::never ? "not yet" : fmt::format("when self.step() is {}", step);
+  return step == Trigger::never ? "not yet met" : fmt::format("met when self.step() is {}", step);
 }
 
 void refuse_other_meetings(const Arm& own, SavedRun& origin, uint64_t step) {
@@ -78,8 +78,8 @@ void refuse_other_meetings(const Arm& own, SavedRun& origin, uint64_t step) {
   const auto [our, their] = std::ranges::mismatch(*ours, theirs);
   if (our == ours->end()) return;
   ask_about_past(
-      fmt::format("a condition of world.when has changed. By what the origin has observed, it is met {}, "
-                  "but this branch would keep its origin's past, in which it is met {}",
+      fmt::format("a condition of world.when has changed. By what the origin has observed, it is {}, "
+                  "but this branch would keep its origin's past, in which it is {}",
                   words_for_meeting(*our), words_for_meeting(*their)),
       step);
 }

@@ -183,7 +183,8 @@ def test_an_import_may_be_into_a_model_that_declares_things_in_another_order(fir
 
 def test_a_branch_with_another_threshold_keeps_the_condition_that_was_met(first):
     words = ["--from", first.folder, "--from-step", KEPT, "--steps", FIRST.steps, "--set=limit=400", "--json"]
-    assert halo("reference", *words).done["digest"] == first.done["digest"]
+    assert "a condition of world.when has changed" in halo("reference", *words, code=2).errors
+    assert halo("reference", *words, "--from-here").done["digest"] == first.done["digest"]
 
 
 def test_the_imported_step_has_the_voxels_that_were_not_given(tmp_path, run_dir):

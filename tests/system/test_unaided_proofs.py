@@ -57,9 +57,13 @@ def check_arm(source, base, origin, setting, *words):
 def test_another_threshold_is_asked_about_if_it_moves_a_past_condition(giver, base, request, run_dir):
     source = request.getfixturevalue(giver)
     run(Scenario(source, 8, base), run_dir, "--keep=3")
-    for threshold, met in ((1, "when self.step() is 2"), (5, "when self.step() is 6"), (9, "not yet")):
+    for threshold, met in (
+        (1, "met when self.step() is 2"),
+        (5, "met when self.step() is 6"),
+        (9, "not yet met"),
+    ):
         refusal = branch(run_dir, f"--set=threshold={threshold}", code=2).errors
-        assert f"it is met {met}, but" in refusal and "--from-here" in refusal
+        assert f"it is {met}, but" in refusal and "--from-here" in refusal
     assert (
         branch(run_dir, "--set=threshold=9", "--from-here").done["digest"] == branch(run_dir).done["digest"]
     )
