@@ -332,24 +332,60 @@ INSTANTIATE_TEST_SUITE_P(Anywhere, FaultInAHandOver,
 INSTANTIATE_TEST_SUITE_P(WithItsDigest, FaultInAHandOver,
                          testing::Values(std::tuple(Victim::leaver, Stage::lost_digest)));
 
-TEST_F(Heirs, OneThatComputesOtherBitsIsFoundOutAndNothingOfItIsUsed) {
-  begin(4, unbalanced(1200));
-  const ModelLoader load = cluster->options.load_model;
-  cluster->options.load_model = [load](ByteView plugin, Settings settings) {
-    settings["crowded"] = "1";
-    return load(plugin, settings);
-  };
-  sim::Machine& heir = add_spare();
-  on_frame = [&](sim::Machine& from, const Address&, const FrameHeader&) { EXPECT_NE(&from, &heir); };
-  on_message = [&](const wire::Envelope& message) {
-    if (message.heartbeat().heir_failures_size() != 0) cluster->world.after(50ms, [&] { heir.cut_power(); });
-    // It would step in the next epoch as any node does, with nothing to hold it to.
-    if (digests != 0 && message.has_begin()) heir.cut_power();
-  };
-  start_draining({cluster->followers()[0]});
+class HeirWithOtherBits : public Heirs {
+ protected:
+  /// Returns once it has been found out.
+  void drain_one_of(size_t nodes) {
+    begin(nodes, unbalanced(1800));
+    const ModelLoader load = cluster->options.load_model;
+    cluster->options.load_model = [load](ByteView plugin, Settings settings) {
+      settings["crowded"] = "1";
+      return load(plugin, settings);
+    };
+    heir = &add_spare();
+    on_frame = [&](sim::Machine& from, const Address&, const FrameHeader&) { EXPECT_NE(&from, heir); };
+    leaver = cluster->followers()[0];
+    start_draining({leaver});
+    cluster->await([&] { return digests != 0; });
+    sound_loader = load;
+  }
+
+  sim::Machine *heir = nullptr, *leaver = nullptr;
+  ModelLoader sound_loader;
+};
+
+TEST_F(HeirWithOtherBits, IsFoundOutAndNothingOfItIsUsed) {
+  drain_one_of(4);
   cluster->expect_right_ending(*told);
-  ASSERT_THAT(told->rollbacks, testing::Not(IsEmpty()));
+  ASSERT_THAT(told->rollbacks, SizeIs(1));
   EXPECT_THAT(told->rollbacks[0].reason(), HasSubstr("an heir has digest"));
+  EXPECT_THAT(cluster->status().runs(0).warning(),
+              testing::AllOf(HasSubstr(heir->address()), HasSubstr(leaver->address())));
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkFromACoordinatorThatComesJustThen) {
+  drain_one_of(5);
+  cluster->coordinator().crash();
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkAfterItAndTheCoordinatorHaveRestarted) {
+  drain_one_of(4);
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  for (sim::Machine* machine : {heir, &cluster->coordinator()}) {
+    machine->crash();
+    machine->start();
+  }
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkThoughTheRunMustThenWaitForAMachine) {
+  drain_one_of(2);
+  cluster->world.run_for(30s);
+  EXPECT_THAT(cluster->status().runs(0).reason(), HasSubstr("may compute other bits"));
+  cluster->options.load_model = sound_loader;
+  cluster->add_node();
+  cluster->expect_right_ending(*told);
 }
 
 }  // namespace

@@ -172,6 +172,24 @@ TEST_F(LostRegions, OfAModelWithMovesOfAnyLengthRollAllBack) {
   EXPECT_TRUE(replays.empty());
 }
 
+TEST_F(LostRegions, DoNotGoBackToANodeWhoseBitsTheReplayHasRefuted) {
+  cluster.emplace(3);
+  cluster->options.load_model = [load = cluster->options.load_model](ByteView plugin, Settings settings) {
+    settings["crowded"] = "1";
+    return load(plugin, settings);
+  };
+  sim::Machine& faulty = cluster->add_node();
+  cluster->world.run_for(5s);
+  cluster->submit(long_run(300, "5"));
+  told = &cluster->watch();
+  cluster->await([&] { return told->progress > 20; });
+  ASSERT_THAT(told->saved, IsEmpty());
+  faulty.crash();
+  faulty.start();
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(cluster->status().runs(0).warning(), testing::HasSubstr(faulty.address()));
+}
+
 enum class Victim : uint8_t { heir, host, other_survivor, coordinator, link };
 
 /// The number is how many frames the heir and its stand-ins have sent by then.
