@@ -170,6 +170,7 @@ void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata othe
   take_command(own, other, known.present_timeline);
   take_activation(own, other, known.present_timeline);
   join_latest_marks(own, other);
+  own.mutable_disputed_nodes()->insert(other.disputed_nodes().begin(), other.disputed_nodes().end());
   join(*own.mutable_versions(), other.versions());
   own.set_unlisted_orders(std::max(own.unlisted_orders(), other.unlisted_orders()));
   for (const uint64_t id : other.orders()) note_order(own, id);

@@ -134,7 +134,7 @@ void Replay::confirm() {
   for (const Testimony& testimony : role_.testimonies) witnesses_[testimony.node] -= testimony.hash;
   for (const auto& [node, difference] : witnesses_) {
     if (difference != 0) {
-      throw Corrupt(
+      throw OtherBits(
           fmt::format("up to step {} the replay sent node {} other agents or messages than the lost node had",
                       last_witnessed_state_, node));
     }

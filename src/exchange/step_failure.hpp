@@ -11,10 +11,16 @@
 
 namespace halo {
 
+/// A region that has been computed twice has come out differently.
+struct OtherBits : Corrupt {
+  using Corrupt::Corrupt;
+};
+
 struct StepFailure {
   enum class Cause : uint8_t {
     model,   ///< would happen again: the run has failed
     frame,   ///< a peer's frame was damaged or missing: a new epoch will do
+    bits,    ///< see OtherBits
     memory,  ///< an allocation failed
     room,    ///< the first state takes more memory than it was allowed
     credit,  ///< a step would take the process past its memory limit; there is no text
@@ -27,6 +33,8 @@ struct StepFailure {
   static StepFailure current() {
     try {
       throw;
+    } catch (const OtherBits& error) {
+      return {Cause::bits, error.what()};
     } catch (const Corrupt& error) {
       return {Cause::frame, error.what()};
     } catch (const DoesNotFit& error) {

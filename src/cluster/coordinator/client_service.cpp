@@ -1,6 +1,7 @@
 #include "cluster/coordinator/client_service.hpp"
 
 #include "base/utf8.hpp"
+#include "cluster/coordinator/suspects/disputes.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
@@ -434,6 +435,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   }
   if (status.warning().empty() && membership_.settled() && !replicator_.is_durable(committed))
     status.set_warning(awaiting_metadata_file);
+  if (status.warning().empty()) status.set_warning(warning_of_disputes(run));
   // To clients, the latest run is not done or stopped until its last step is durable.
   const bool hides_end = committed.phase() != run.phase() ||
                          (run.phase() == RUN_STOPPED && progress_of(committed) != progress_of(run));

@@ -25,6 +25,7 @@ std::set<std::string> RunScheduler::damaging_nodes() const {
 }
 
 void RunScheduler::advance() {
+  disputes_.store();
   if (job_) watch_members();
   if (!job_ && context_.registry.idle()) pass_unknown_epochs();
   if (job_ ? epoch_->reached_step().has_value() : !context_.registry.active_run())
@@ -177,6 +178,7 @@ void RunScheduler::receive(const wire::Report& report) {
 
 void RunScheduler::faulty(const Member& member) {
   run_job_.note_death(member);
+  if (disputes_.note(member)) context_.changed();
   if (!epoch_ || member.latest.epoch() != epoch_->number()) return;
   for (const wire::HeirFailure& failure : member.latest.heir_failures()) {
     const HandOver* hand_over = epoch_->roster().hand_overs().find(failure.heir());

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/epochs/stall_watch.hpp"
 #include "cluster/coordinator/history/segment_lister.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
+#include "cluster/coordinator/suspects/disputes.hpp"
 #include "cluster/coordinator/suspects/slow_nodes.hpp"
 
 namespace halo {
@@ -72,6 +73,7 @@ class RunScheduler final : EpochControl {
   uint64_t membership_version_ = 0;
   uint64_t unanswered_calls_ = 0;  ///< in this epoch, at its last save
   StallWatch stall_watch_;
+  Disputes disputes_{context_.registry, context_.membership};
   SlowNodes slow_nodes_{context_.membership.suspects()};
   Duration next_look_at_speeds_{};
 };

@@ -34,7 +34,7 @@ class Participant {
  public:
   /// Passes `begin` on down the tree. `changed` asks for a heartbeat, and is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
-              KnownPeers& peers, FrameRouter& frames, const wire::Begin& begin,
+              KnownPeers& peers, FrameRouter& frames, wire::Dispute& dispute, const wire::Begin& begin,
               std::function<void()> changed);
   ~Participant();
 
@@ -120,6 +120,7 @@ class Participant {
   void replay(Plan& plan, uint64_t of_epoch);
   void tell_progress();
   void handed_over();
+  void report_dispute();
   void watch_heirs();
   bool abandons_heir_at(const Address& peer);
   void describe_heirs(wire::Heartbeat& heartbeat) const;
@@ -161,6 +162,8 @@ class Participant {
   std::shared_ptr<Workers> workers_;
   KnownPeers& peers_;
   FrameRouter& frames_;
+  wire::Dispute& dispute_;   ///< for the node's heartbeats, beyond this epoch too
+  std::string predecessor_;  ///< whose region it computes again, as an heir
   std::function<void()> changed_;
   std::optional<wire::FaultReport> fault_;
   std::optional<wire::FaultReport> mistake_;  ///< ends the stepping, but not the saving of earlier steps

@@ -6,6 +6,7 @@ namespace halo {
 /// Makes `layout_` that of the first state.
 std::optional<Inheritance> Participant::inherit(const wire::Begin& begin) {
   if (!is_heir()) return std::nullopt;
+  predecessor_ = topology_->replica_of(self_).name;
   Inheritance inheritance{id_, LayoutPath(0, layout_)};
   for (LayoutChange& change : parse_layout_changes(begin.inheritance().layouts()))
     inheritance.layouts.add(std::move(change));
@@ -74,6 +75,11 @@ void Participant::handed_over() {
   role_ = Role::node;
   services_.log("has taken over at step {}, with the same digest, which took {:.2f} s", *reached_step_ + 1,
                 seconds_of(services_.loop.now() - *stepped_at_));
+}
+
+void Participant::report_dispute() {
+  dispute_.set_run(run());
+  dispute_.set_node(predecessor_);
 }
 
 void Participant::watch_heirs() {

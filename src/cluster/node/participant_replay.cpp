@@ -40,7 +40,10 @@ bool Participant::is_heir_of_lost_node(const wire::Begin& begin) const {
 void Participant::note_cast(const wire::Begin& begin) {
   replayed_step_ = begin.step();
   agenda_.note_replay(begin.adoption());
-  for (const wire::Replay::Lost& lost : begin.adoption().replay().lost()) {
+  const auto& lost_names = begin.adoption().agenda().lost_nodes();
+  for (int index = 0; const wire::Replay::Lost& lost : begin.adoption().replay().lost()) {
+    if (lost.node() == self_ && index < lost_names.size()) predecessor_ = lost_names[index];
+    ++index;
     for (StepperId id = lost.heir(); const NodeIndex host : lost.hosts()) {
       if (!topology_->has(host)) throw Corrupt("a stand-in has no host");
       const Address& address = addresses_[++id] = topology_->replica_of(host).address;

@@ -246,7 +246,7 @@ TEST_F(OneHeir, WithAnotherDigestSendsAndReportsNothing) {
   nodes.run_through(12);
   ASSERT_EQ(nodes.failures.size(), 1);
   EXPECT_THAT(nodes.failures[0].text, HasSubstr("an heir has digest"));
-  EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::frame);
+  EXPECT_EQ(nodes.failures[0].cause, Stepper::Failure::Cause::bits);
   EXPECT_EQ(nodes.reached[1], 8);
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator/epochs/clique.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
+#include "cluster/coordinator/suspects/disputes.hpp"
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -58,12 +59,14 @@ WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   for (const auto& [name, member] : membership_.members()) {
     if (const std::string failure = load_failure(member, run.id()); !failure.empty())
       unable[name] = "it " + failure;
+    if (is_disputed(run, member))
+      unable[name] = "it may compute other bits than the others, so it gets no more work in this run";
   }
   left_out_ = unable;
   WorkerSet able = without(unable, definition);
   if (!able.lack.empty() && !unable.empty()) {
-    const std::string& name = unable.begin()->first;
-    able.lack += fmt::format("; node {} {}", name, load_failure(*membership_.find(name), run.id()));
+    const auto& [name, reason] = *unable.begin();
+    able.lack += fmt::format("; node {}{}", name, reason.substr(std::string_view("it").size()));
   }
   if (!able.lack.empty() || kinds_taken_back_ > 1) return able;
 

@@ -1,7 +1,7 @@
 // Decides which members get a part in a run's epochs.
 //
 // It leaves out, in this order:
-//   1. those that cannot load the model;
+//   1. those that cannot load the model, or may compute other bits (suspects/disputes.hpp);
 //   2. as few as it takes for the rest to reach each other;
 //   3. those that are sentenced or on trial (suspects/), those too small for their share, and spares, but for
 //      as many of these as make up the nodes of the last epoch.

@@ -194,7 +194,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (lists_metadata_files) hooks_.listed_metadata_files(member);
   google::protobuf::RepeatedPtrField<wire::Heartbeat::Copy>().Swap(member.inventory.mutable_copies());
   member.inventory.clear_removed();
-  if (member.latest.has_fault() || member.latest.has_death() || !member.latest.heir_failures().empty())
+  if (member.latest.has_fault() || member.latest.has_death() || member.latest.has_dispute() ||
+      !member.latest.heir_failures().empty())
     hooks_.faulty(member);
   if (member.latest.fault().kind() == wire::FaultReport::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
