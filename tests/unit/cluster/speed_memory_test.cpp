@@ -40,6 +40,33 @@ TEST_F(SlowMachine, IsKnownByNameAmongOtherNodesAndAfterAnEpochWithoutIt) {
   EXPECT_DOUBLE_EQ(speeds[1], speeds[2]);
 }
 
+TEST_F(SlowMachine, StaysSlowAfterAnEpochInWhichItWasHalfOfTheCluster) {
+  const Names pair{"a", "slow"};
+  MachineSpeeds speeds = memory.recall(pair);
+  time_steps(speeds, 2, 2, 50, 0.1);
+  memory.note(pair, speeds);
+  const std::vector<double> slowness = memory.recall(Names{"a", "b", "c", "slow"}).usual_slowness();
+  EXPECT_NEAR(slowness[0] / slowness[1], 1, 0.05);
+  EXPECT_NEAR(slowness[3] / slowness[1], 2, 0.1);
+}
+
+/// As in a run, each report is measured against the remembered slowness, and a stop only ever adds time.
+TEST(SpeedMemory, ANewcomerIsTakenForAUsualMachineHoweverLongTheOthersWereStoppedInTurn) {
+  SpeedMemory memory;
+  const Names names{"a", "b", "c", "d", "e"};
+  MachineSpeeds speeds = memory.recall(names);
+  for (size_t load_report = 0; load_report < 2000; ++load_report) {
+    const std::vector<double> usual = speeds.usual_slowness();
+    std::vector<std::optional<double>> times(usual.begin(), usual.end());
+    *times[load_report % names.size()] *= 2;
+    speeds.note(times, {8, 0.1});
+  }
+  for (const double slowness : speeds.usual_slowness()) EXPECT_NEAR(slowness, 1, 0.1);
+  memory.note(names, speeds);
+  const std::vector<double> next = memory.recall(Names{"a", "b", "c", "d", "new"}).reliable_speeds();
+  for (const double speed : next) EXPECT_NEAR(next.back() / speed, 1, 0.05);
+}
+
 TEST_F(SlowMachine, OutlastsTheQuickFirstStepsOfARunButNotALastingChange) {
   MachineSpeeds speeds = memory.recall(Names{"a", "b", "c", "slow"});
   time_steps(speeds, 4, 1, 100, 1e-3);
