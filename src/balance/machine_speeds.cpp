@@ -49,6 +49,23 @@ void cap_outliers(std::vector<double>& speeds) {
 
 }  // namespace
 
+void MachineSpeeds::Machine::rescale(double unit) {
+  mean /= unit;
+  variance /= unit * unit;
+  if (last) *last /= unit;
+}
+
+MachineSpeeds::Machine MachineSpeeds::usual_of(std::span<const Machine> machines) {
+  std::vector<double> means, variances;
+  for (const Machine& machine : machines) {
+    means.push_back(machine.mean);
+    variances.push_back(machine.variance);
+  }
+  return machines.empty()
+             ? Machine()
+             : Machine{.mean = median(std::move(means)), .variance = median(std::move(variances))};
+}
+
 MachineSpeeds::MachineSpeeds(std::span<const Capacity> nodes) {
   for (const Capacity& node : nodes) machines_.push_back({.mean = 1 / node.speed});
 }
@@ -77,6 +94,7 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
   seconds_ = steps_ * period.step_seconds;
   if (inherited_seconds_ > 0) steps_ = std::min(steps_, memory_steps);
   inherited_seconds_ = std::max(0.0, inherited_seconds_ - period.steps * period.step_seconds);
+  const double median_before = median(usual_slowness());
   std::vector<double> changes, spreads;
   for (size_t node = 0; node < machines_.size(); ++node) {
     Machine& machine = machines_[node];
@@ -95,6 +113,11 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
     spreads.push_back(std::sqrt(machine.variance) / machine.mean);
   }
   if (changes.empty()) return;
+  // Each report is measured against these means, so any bias in it would otherwise add up without end.
+  const double drift = median(usual_slowness()) / median_before;
+  for (size_t node = 0; node < machines_.size(); ++node) {
+    if (slowness[node]) machines_[node].rescale(drift);
+  }
   spread_ = median(std::move(spreads));
   noise_ = std::lerp(noise_, median(std::move(changes)), std::max(0.1, 1 / ++load_reports_));
 }

@@ -19,7 +19,12 @@ class MachineSpeeds {
     double mean = 1, variance = 0;
     std::optional<double> last;  ///< nothing until it has been timed
     double noise = 0;
+
+    /// Its slowness is from now on counted in that unit.
+    void rescale(double unit);
   };
+  /// One that has not been timed, and is taken to be like the median of these.
+  static Machine usual_of(std::span<const Machine> machines);
   /// What one epoch leaves to the next, whose machines may be others.
   struct Measurements {
     std::vector<Machine> machines;
@@ -37,9 +42,10 @@ class MachineSpeeds {
   };
   /// The share that a load report would get in what is remembered.
   double weight_of(const Period& period) const;
+  /// A report tells only how the machines compare, so it leaves the median's slowness as it was.
   void note(std::span<const std::optional<double>> slowness, const Period& period);
 
-  /// Of one thread of each machine. The mean is about 1.
+  /// Of one thread of each machine. The median is about 1.
   std::vector<double> usual_slowness() const;
   /// Likewise, with room for each machine's bad spells. A few that stand out as fast are not relied on.
   std::vector<double> reliable_speeds() const;
