@@ -190,6 +190,49 @@ TEST_F(LostRegions, DoNotGoBackToANodeWhoseBitsTheReplayHasRefuted) {
   EXPECT_THAT(cluster->status().runs(0).warning(), testing::HasSubstr(faulty.address()));
 }
 
+/// The stand-ins have many steps to make, and are slowed down.
+class LongReplay : public LostRegions {
+ protected:
+  void begin_it() {
+    RunDefinition definition = long_run(100'000);
+    definition.set_save_every(100'000);
+    definition.add_keep_steps(20);
+    begin(6, definition);
+    cluster->await([&] { return told->progress > 400; });
+    lost = cluster->followers()[1];
+    cluster->world.conditions().compute = {40ms, 50ms};
+    lost->crash();
+    cluster->await([&] { return !replays.empty(); });
+    cluster->world.run_for(15s);
+    ASSERT_THAT(restoring_epochs, IsEmpty());
+    ASSERT_EQ(cluster->status().runs(0).step(), 20) << "the replay was too short to show anything";
+  }
+
+  sim::Machine* lost = nullptr;
+};
+
+TEST_F(LongReplay, DoesNotPutOffTheCopiesThatWereLostWithTheNode) {
+  begin_it();
+  EXPECT_EQ(cluster->status().runs(0).copies(), 2);
+}
+
+TEST_F(LongReplay, IsGivenAsTheReasonWhyTheRunStandsStill) {
+  begin_it();
+  const auto tells_of_it = testing::HasSubstr("replaying the region of node " + lost->address());
+  EXPECT_THAT(cluster->status().runs(0).reason(), tells_of_it);
+  EXPECT_THAT(cluster->reasons_to_wait, testing::Contains(tells_of_it));
+}
+
+TEST_F(LostRegions, WhoseRestoreIsLongHaveThatGivenAsTheReason) {
+  begin(4, moving(100'000, 20), 0);
+  await_save();
+  cause(Loss::killed);
+  cluster->await([&] { return !restoring_epochs.empty(); });
+  cluster->world.conditions().compute = {10s, 11s};
+  cluster->world.run_for(20s);
+  EXPECT_THAT(cluster->status().runs(0).reason(), testing::HasSubstr("restoring step"));
+}
+
 enum class Victim : uint8_t { heir, host, other_survivor, coordinator, link };
 
 /// The number is how many frames the heir and its stand-ins have sent by then.
