@@ -1,5 +1,7 @@
 #include "cluster/coordinator/epochs/epoch.hpp"
 
+#include <fmt/ranges.h>
+
 #include "cluster/history_size.hpp"
 
 namespace halo {
@@ -9,6 +11,18 @@ namespace {
 constexpr double grains_in_a_node = 64;
 /// No layout is expected to bring the fullest node nearer to the mean than this many times.
 constexpr double even_fullness = 1.1;
+constexpr Duration unremarkable_replay_time = 5s, unremarkable_restore_time = 15s;
+
+std::string describe_opening(const Launch& launch) {
+  const uint64_t step = launch.opening.step;
+  if (launch.adoption && launch.adoption->replays()) {
+    return fmt::format("replaying the region of node {} from step {}",
+                       fmt::join(launch.adoption->agenda().lost_nodes(), " and of node "), step);
+  }
+  if (launch.adoption) return "taking the nodes' steps up again";
+  if (launch.only_maps) return fmt::format("mapping where the memory of step {} lies", step);
+  return launch.source ? fmt::format("restoring step {}", step) : "making the first state";
+}
 
 wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uint64_t epoch,
                            const Adoption* adoption) {
@@ -67,6 +81,9 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       model_(services.models.model()),
       begin_(begin_of_epoch(services, run, number, launch.adoption.get())),
       changed_(std::move(changed)),
+      opening_(describe_opening(launch)),
+      tell_of_opening_(services.loop.now() +
+                       (launch.adoption ? unremarkable_replay_time : unremarkable_restore_time)),
       roster_(first_topology_of(launch), launch.capacities),
       saves_(run, number, launch, roster_, most_steps_between_saves(model_->world)),
       feedback_(model_->world, first_step_, launch.source.has_value(), launch.may_end_after),
@@ -114,6 +131,10 @@ wire::Begin Epoch::common_begin() const {
   if (saves_.records_from()) begin.set_records_from(*saves_.records_from());
   begin.set_segment_epoch(saves_.segment_epoch());
   return begin;
+}
+
+std::string Epoch::why_no_state_yet() const {
+  return reached_step() || services_.loop.now() < tell_of_opening_ ? "" : opening_;
 }
 
 void Epoch::note_speeds(SpeedMemory& memory) const {

@@ -36,6 +36,8 @@ class Epoch {
   Duration last_progress() const { return last_progress_; }
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
+  /// What the nodes are doing, if they have long been working towards their first state. Otherwise empty.
+  std::string why_no_state_yet() const;
   void note_speeds(SpeedMemory& memory) const;
   const Loads& loads() const { return balance_control_.balancer().loads(); }
 
@@ -122,6 +124,8 @@ class Epoch {
   const ModelPtr model_;
   const wire::Begin begin_;  ///< what is the same for every node that joins, at whatever step
   const std::function<void()> changed_;
+  const std::string opening_;       ///< how the nodes come by their first state
+  const Duration tell_of_opening_;  ///< from then on
 
   Roster roster_;
   SaveTracker saves_;

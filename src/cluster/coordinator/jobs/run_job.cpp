@@ -474,6 +474,7 @@ bool RunJob::gives_up_role() const {
 }
 
 std::string RunJob::reason() const {
+  if (waiting().empty() && epoch() && !epoch()->reached_step()) return epoch()->why_no_state_yet();
   const std::optional<uint64_t> save = epoch() ? epoch()->awaited_save() : std::nullopt;
   if (!waiting().empty() || !save ||
       services_.loop.now() - epoch()->last_step_time() < unremarkable_save_time)

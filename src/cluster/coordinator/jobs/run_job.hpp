@@ -36,7 +36,7 @@ class RunJob final : public EpochJob {
     return epoch() && epoch()->planner().is_resting() ? epoch()->planner().single_steps().rest_reason
                                                       : waiting_;
   }
-  /// The same, or else a save that has long held the steps up.
+  /// The same, or else a restore, a replay or a save that has long held the steps up.
   std::string reason() const;
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.

@@ -93,7 +93,7 @@ bool RunJob::needs_memory_of(const Member& draining_node) const {
 Reconciler::Pace RunJob::pace_of_repairs() const {
   if (step()) return Reconciler::Pace::gentle;
   const bool starting = registry_.active_run() && (epoch() || waiting_.empty());
-  return starting ? Reconciler::Pace::paused : Reconciler::Pace::hurried;
+  return starting ? Reconciler::Pace::only_lacking : Reconciler::Pace::hurried;
 }
 
 bool RunJob::is_in_own_setup() const {

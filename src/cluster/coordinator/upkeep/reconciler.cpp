@@ -345,20 +345,19 @@ bool Reconciler::has_tried_all_copies(uint64_t run) {
 void Reconciler::advance(Pace pace) {
   sketches_.advance();
   const auto has_deadline = [](const Member* member) { return member->last_call.has_value(); };
-  if (pace == Pace::gentle && std::ranges::any_of(leaving_, has_deadline)) pace = Pace::hurried;
-  const auto may_run = [&](Lack lack) {
-    return pace != Pace::paused || lack == Lack::last_irreplaceable_copy;
-  };
+  const bool hurries = pace == Pace::hurried || std::ranges::any_of(leaving_, has_deadline);
+  const auto may_run = [&](Lack lack) { return pace != Pace::only_lacking || lack <= Lack::copies; };
   end_deletions();
   std::map<Lack, size_t> running;
   for (auto entry = under_way_.begin(); entry != under_way_.end();) {
     const auto& [name, work] = *entry++;
     if (work.deleted_at) continue;
     ++running[work.lack];
-    if (pace == Pace::hurried) work.job->hurry();
+    if (hurries) work.job->hurry();
     if (!may_run(work.lack)) end(name, surveys_.at(work.want));
   }
-  if (pace != Pace::paused && registry_.idle() && is_looking_ && index_.is_complete()) settle_metadata();
+  if (pace != Pace::only_lacking && registry_.idle() && is_looking_ && index_.is_complete())
+    settle_metadata();
   if ((!is_looking_ && urgent_.empty() && leaving_.empty()) || !membership_.roll_answered()) return;
 
   // A task holds up those that are less urgent, and so does not share a link with them.
@@ -383,7 +382,7 @@ void Reconciler::advance(Pace pace) {
       if (!around) around = choices_for(survey.want);
       const Task task = std::move(survey.tasks.front());
       survey.tasks.erase(survey.tasks.begin());
-      start(survey, task, *around, pace == Pace::hurried || task.lack <= Lack::last_copy);
+      start(survey, task, *around, hurries || task.lack <= Lack::last_copy);
       running[task.lack] += under_way_.count(task.shard.name);
     }
   }

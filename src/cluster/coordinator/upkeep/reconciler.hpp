@@ -22,9 +22,9 @@ class Reconciler {
   /// Call it in each turn, after ReplicaIndex::advance.
   void survey();
 
-  /// Copies wait while nodes are restoring, and are paced while they step, unless a drain has a deadline.
-  /// Those of last copies are never paced, and that of an import's last copy does not wait.
-  enum class Pace : uint8_t { paused, gentle, hurried };
+  /// Copies are paced while nodes work, unless a drain has a deadline or a file is down to its last. Until an
+  /// epoch has its first state, only the copies that files lack are made, and none is moved or deleted.
+  enum class Pace : uint8_t { only_lacking, gentle, hurried };
   void advance(Pace pace);
 
   /// For a save of `step` that is about to be committed. Counts the copies of the run's model and history,
