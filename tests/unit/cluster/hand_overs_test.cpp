@@ -193,6 +193,45 @@ TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
   }
 }
 
+TEST_F(Heirs, ASpareThatComesAfterALossOrADrainFillsThatPlaceAndNoMore) {
+  for (const bool is_lost : {true, false}) {
+    SCOPED_TRACE(is_lost);
+    begin(4, long_run(100'000));
+    is_lost ? cluster->followers()[0]->crash() : drain({cluster->followers()[0]});
+    cluster->world.run_for(20s);
+    sim::Machine &first = add_spare(), &second = add_spare();
+    cluster->world.run_for(30s);
+    EXPECT_GT(agents_on(first), 0);
+    EXPECT_EQ(agents_on(second), 0);
+  }
+}
+
+TEST_F(Heirs, ASpareThatIsTooWeakHidesNoOtherAndStaysASpare) {
+  begin(4, unbalanced(1500), {.threads = 2});
+  cluster->options.threads = 1;
+  sim::Machine& weak = add_spare();
+  cluster->options.threads = 2;
+  sim::Machine& fit = add_spare();
+  drain({cluster->followers()[0]});
+  await_agents(fit, 30);
+  cluster->world.run_for(10s);
+  EXPECT_EQ(agents_on(weak), 0);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
+TEST_F(Heirs, ANewcomerThatIsTooWeakHidesNoSpare) {
+  begin(4, unbalanced(1500), {.threads = 2});
+  add_spare();
+  cluster->options.threads = 1;
+  sim::Machine& leaver = *cluster->followers()[0];
+  cluster->add_node();
+  cluster->world.run_for(1s);
+  drain({&leaver});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
 TEST_F(Heirs, OneWhoseCheckpointIsDroppedJoinsAsOthersDo) {
   RunDefinition definition = unbalanced(2000);
   definition.set_save_every(2000);

@@ -157,6 +157,34 @@ TEST_F(LostRegions, AreReplayedOneAfterAnotherIfAStepIsSavedBetween) {
   expect_only_replays(4);
 }
 
+TEST_F(LostRegions, OfYoungReplacementsAreReplayedToo) {
+  begin(5, moving(400, 20), 0);
+  sim::Machine* victim = cluster->followers()[0];
+  for (size_t losses_so_far = 0; losses_so_far < 4; ++losses_so_far) {
+    await_save();
+    cluster->await([&] { return told->progress > told->saved.back().step() + 2; });
+    victim->crash();
+    victim = &cluster->add_node();
+    cluster->await([&] { return told->rollbacks.size() > losses_so_far; });
+  }
+  expect_only_replays(4);
+}
+
+TEST_F(LostRegions, AreNotRestoredAgainForANodeThatComesWhenASpareHasThePlace) {
+  RunDefinition definition = long_run(200, "0");
+  definition.set_save_every(20);
+  begin(4, definition);
+  await_save();
+  cause(Loss::killed);
+  cluster->await([&] { return !restoring_epochs.empty(); });
+  spare->faults.compute_slowdown = 1000;
+  cluster->add_node();
+  cluster->world.run_for(3s);
+  spare->faults.compute_slowdown = 1;
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(restoring_epochs, SizeIs(1));
+}
+
 TEST_F(LostRegions, WithNoReplacementRollAllBack) {
   begin(4, moving(200, 20), 0);
   cause(Loss::killed);
