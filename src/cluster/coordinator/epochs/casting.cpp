@@ -175,12 +175,12 @@ std::string Casting::cast(Adoption& adoption, const Facts& facts) {
     }
   }
 
-  std::vector<const Member*> free = facts.able.nodes;
+  std::vector<const Member*> free = facts.candidates;
   const std::set<const Member*> stepping(nodes.begin(), nodes.end());
-  std::erase_if(free, [&](const Member* member) {
-    return stepping.contains(member) || member->leaving ||
-           room_on(*member) < heirs_room_per_byte * survey.region_bytes;
-  });
+  std::erase_if(free, [&](const Member* member) { return stepping.contains(member) || member->leaving; });
+  const double needed_bytes = heirs_room_per_byte * survey.region_bytes;
+  const size_t too_small =
+      std::erase_if(free, [&](const Member* member) { return room_on(*member) < needed_bytes; });
   for (const bool keeps_name : {true, false}) {
     for (const uint32_t place : survey.lost) {
       const auto heir = std::ranges::find_if(free, [&](const Member* member) {
@@ -196,7 +196,9 @@ std::string Casting::cast(Adoption& adoption, const Facts& facts) {
     time_for_heir_ = duration_cast<Duration>(
         std::min(longest_wait_for_heir_seconds, share_of_rollback_to_wait * steps * survey.step_seconds) *
         1s);
-    return "no machine has come to take a lost node's place";
+    if (too_small == 0) return "no machine has come to take a lost node's place";
+    return fmt::format("a machine that could take a lost node's place lacks room for {:.1f} MiB of state",
+                       mebibytes(needed_bytes));
   }
 
   std::vector<std::string> names;

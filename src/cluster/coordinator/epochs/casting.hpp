@@ -23,7 +23,7 @@ class Casting {
     const RunMetadata& run;
     const Source& source;
     const Membership& membership;
-    const WorkerSet& able;
+    const std::vector<const Member*>& candidates;  ///< for heirs, the best first; may have survivors too
   };
 
   /// Notes where the work lay, and how far the save had come.

@@ -43,9 +43,9 @@ std::vector<std::string> with_heir(std::vector<std::string> names, const std::st
 
 }  // namespace
 
-void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
-                        const Names& newcomers) {
-  if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return;
+bool Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
+                        const Names& newcomers, std::span<const std::string> spares) {
+  if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return false;
   std::erase_if(leavers_, [&](const auto& entry) {
     return !leavers.contains(entry.first) && entry.second.way != Way::heir;
   });
@@ -57,18 +57,21 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   holds_all_back_ = false;
   for (const HandOver& hand_over : epoch.roster().hand_overs().all()) reserved_.insert(hand_over.name);
 
+  std::vector<std::string> candidates(newcomers.begin(), newcomers.end());
+  candidates.insert(candidates.end(), spares.begin(), spares.end());
   Names gliding, others;
-  bool is_hurried = false, has_deadline = false;
+  bool is_hurried = false, has_deadline = false, has_chosen = false;
   for (const std::string& name : leavers) {
     Leaver& leaver = leavers_.at(name);
     const Member& member = *membership_.find(name);
     const bool stands_still = leaver.way == Way::glide && (!are_enough || epoch.lacks_room_to_vacate());
     const Member* heir =
-        leaver.way == Way::waiting || stands_still ? find_heir(member, epoch, newcomers) : nullptr;
+        leaver.way == Way::waiting || stands_still ? find_heir(member, epoch, candidates) : nullptr;
     if (heir && heir->latest.loaded_run() == run.id()) {
       services_.log("node {} is to hand its region to node {}", name, heir->name());
       leaver = {leaver.since, Way::heir, epoch.add_heir(name, heir->as_replica()), heir->session};
       membership_.note_work(heir->name());
+      has_chosen = true;
     }
     if (heir) reserved_.insert(heir->name());
     const bool awaits_model =
@@ -87,6 +90,7 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   if (!are_enough) gliding.clear(), others.clear();
   epoch.vacate(gliding, are_enough && is_hurried, others);
   epoch.note_deadlines(has_deadline);
+  return has_chosen;
 }
 
 void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch, const Names& newcomers) {
@@ -127,7 +131,8 @@ std::string Departures::why_heir_fails(const Leaver& leaver, const HandOver& han
   return hand_over.failure;
 }
 
-const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const {
+const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch,
+                                    std::span<const std::string> candidates) const {
   if (!leaver.leaving || leaver.name() == services_.name || !epoch.reached_step() ||
       !epoch.planner().goes_on() || !epoch.saves().affords_unnamed() || epoch.saves().awaits_room())
     return nullptr;
@@ -140,7 +145,7 @@ const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch, co
   const double needed =
       std::min(budget_of(leaver), static_cast<double>(leaver.status().memory_bytes()) / comfortable_fill);
   const Member* found = nullptr;
-  for (const std::string& name : newcomers) {
+  for (const std::string& name : candidates) {
     const Member& heir = *membership_.find(name);
     // With half of the threads or fewer it could never catch up.
     if (reserved_.contains(name) || failed_sessions_.contains(heir.session) || heir.has_notice() ||

@@ -27,9 +27,10 @@ class Departures {
       : services_(services), membership_(membership) {}
 
   /// `leavers` are the nodes of the roster that the worker set lacks, and `newcomers` the reverse. The first
-  /// may glide only if the others `are_enough` without them.
-  void review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
-              const Names& newcomers);
+  /// may glide only if the others `are_enough` without them. An heir is one of the `spares` if no newcomer is
+  /// fit. Returns whether one has been chosen.
+  bool review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
+              const Names& newcomers, std::span<const std::string> spares);
 
   /// Whether the newcomer is not to join now: it may be an heir, or its joining would hold up a glide that is
   /// in a hurry, or be undone by a save.
@@ -60,7 +61,8 @@ class Departures {
   std::string why_heir_fails(const Leaver& leaver, const HandOver& hand_over, const Epoch& epoch) const;
   bool is_ready(const Member& member, const Leaver& leaver, const HandOver& hand_over,
                 const Epoch& epoch) const;
-  const Member* find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const;
+  const Member* find_heir(const Member& leaver, const Epoch& epoch,
+                          std::span<const std::string> candidates) const;
   bool keeps_machines(const std::vector<std::string>& names, const Epoch& epoch) const;
   Way way_without_heir(const Member& member, const RunMetadata& run, const Epoch& epoch) const;
   bool may_resign(const Member& coordinator, const Epoch& epoch) const;

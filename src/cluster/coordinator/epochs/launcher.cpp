@@ -414,8 +414,8 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   }
   const size_t wanted = run.definition().wait_for_nodes();
   if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
-    // A spare steps in only for a node that the last epoch had (WorkerSetChooser::with_spares).
-    const bool spares_count = registry_.metadata().epoch_nodes() >= wanted;
+    // A spare steps in only for a node that the run or the last epoch had.
+    const bool spares_count = chooser_.places_of(run) >= wanted;
     const auto is_spare = [&](const auto& entry) { return entry.second.is_spare() && !spares_count; };
     if (membership_.members().size() >= wanted + std::ranges::count_if(membership_.members(), is_spare))
       return true;

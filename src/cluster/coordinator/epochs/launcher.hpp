@@ -85,6 +85,8 @@ class Launcher {
   /// The staying nodes that an epoch would have now. Those that could not load the model are asked again when
   /// due.
   WorkerSet worker_set(const RunMetadata& run);
+  /// Those that the last worker set lacked only because no place was empty, the best first.
+  const std::vector<std::string>& idle_spares() const { return chooser_.reserves().spares; }
   /// Has these members load the model, so that they can join the running epoch.
   void supply_model(const RunMetadata& run, const Sessions& newcomers);
   /// The running epoch on `nodes` is not balanced, so a newcomer needs the memory for a share like theirs.

@@ -52,7 +52,15 @@ bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_che
           ? nullptr
           : find_adoption(run, registry_.metadata().epoch(), able, source, why_not_adopted_);
   if (adoption && std::ranges::count(adoption->nodes.nodes, nullptr) != 0) {
-    why_not_adopted_ = casting_.cast(*adoption, {*services_.models.model(), run, source, membership_, able});
+    std::vector<const Member*> candidates = able.nodes;
+    for (const auto* names : {&chooser_.reserves().spares, &chooser_.reserves().suspects}) {
+      for (const std::string& name : *names) {
+        if (std::ranges::count(able.nodes, membership_.find(name)) == 0)
+          candidates.push_back(membership_.find(name));
+      }
+    }
+    why_not_adopted_ =
+        casting_.cast(*adoption, {*services_.models.model(), run, source, membership_, candidates});
     if (casting_.awaits_heir(services_.loop.now())) return true;
     if (!why_not_adopted_.empty()) adoption.reset();
   }
@@ -64,6 +72,11 @@ bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_che
   verdict.launch->adoption = adoption;
   verdict.launch->draining.clear();
   if (adoption->replays()) {
+    // A second replay needs a stored state since the first, so one that keeps failing cannot stop the run.
+    for (const std::string& name : chooser_.reserves().suspects) {
+      if (std::ranges::count(adoption->nodes.nodes, membership_.find(name)) != 0)
+        membership_.suspects().release({Suspect::node, name}, services_.loop.now());
+    }
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
     if (verdict.launch->send_plugin) verdict.launch->stored_plugin = models_.stored_plugin_of(run);
   }

@@ -14,7 +14,7 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   if (!epoch.reached_step()) return false;
   const bool dismissed = dismiss(epoch, nodes);
   look_at_worker_set(run, epoch, nodes);
-  review_departures(run, epoch);
+  review_departures(run, epoch, nodes);
   hand_over(run, epoch, nodes);
   retire(run, epoch);
   return admit(run, epoch, nodes) || dismissed;
@@ -22,7 +22,7 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 
 bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   look_at_worker_set(run, epoch, nodes);
-  review_departures(run, epoch);
+  review_departures(run, epoch, nodes);
   next_look_ = std::min(next_look_, services_.loop.now() + tick_period / 4);
   return !ready_newcomers(run).empty();
 }
@@ -54,6 +54,9 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
     if (worker_set.lack.empty() && !nodes.contains(member->name()))
       newcomers_[member->name()] = member->session;
   }
+  spares_ = launcher_.idle_spares();
+  std::erase_if(spares_,
+                [&](const std::string& name) { return newcomers_.contains(name) || nodes.contains(name); });
   Sessions in_need_of_model = newcomers_;
   for (const auto& [name, member] : membership_.members()) {
     if (member.is_spare() && !member.leaving) in_need_of_model[name] = member.session;
@@ -66,11 +69,14 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
   are_enough_ = leavers_.empty() || worker_set_without(membership_, run.definition(), is_out).lack.empty();
 }
 
-void Resizer::review_departures(const RunMetadata& run, Epoch& epoch) {
+void Resizer::review_departures(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   std::erase_if(leavers_, [&](const std::string& name) { return !epoch.roster().topology()->find(name); });
   std::set<std::string> newcomers;
   for (const auto& [name, session] : newcomers_) newcomers.insert(name);
-  departures_.review(run, epoch, leavers_, are_enough_, newcomers);
+  if (!departures_.review(run, epoch, leavers_, are_enough_, newcomers, spares_)) return;
+  // A spare that has become an heir fills the place that another was to have.
+  next_look_ = {};
+  look_at_worker_set(run, epoch, nodes);
 }
 
 void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {

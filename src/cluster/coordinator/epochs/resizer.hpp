@@ -32,7 +32,7 @@ class Resizer {
   void look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
   bool is_save_worth_waiting_for(const std::vector<std::string>& ready, const Epoch& epoch);
   bool admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
-  void review_departures(const RunMetadata& run, Epoch& epoch);
+  void review_departures(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
   void hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   void retire(const RunMetadata& run, Epoch& epoch);
   bool dismiss(Epoch& epoch, Sessions& nodes);
@@ -45,6 +45,7 @@ class Resizer {
   Duration next_look_{};
   uint64_t membership_version_ = 0;
   Sessions newcomers_;                   ///< of the worker set, as it was last seen
+  std::vector<std::string> spares_;      ///< for which it had no place
   std::set<std::string> leavers_;        ///< the roster's nodes that it lacked
   bool are_enough_ = true;               ///< the roster's others
   std::optional<uint64_t> tried_step_;   ///< of the last save that has ended, or the epoch's first

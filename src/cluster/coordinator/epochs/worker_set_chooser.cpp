@@ -52,6 +52,7 @@ Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, 
 
 WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   with_draining_ = with_draining;
+  reserves_ = {};
   review_nodes();
   const RunDefinition& definition = run.definition();
   if (std::exchange(membership_version_, membership_.version()) != membership_.version()) narrow();
@@ -81,7 +82,9 @@ WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
     if (membership_.find(name))
       suspected.try_emplace(name, "a fault keeps coming back, and the run is being tried without it");
   }
-  Reasons unfit = with_spares(with_sentenced(suspected));
+  Reasons unfit = with_spares(with_sentenced(suspected), places_of(run));
+  for (std::vector<std::string>* names : {&reserves_.spares, &reserves_.suspects})
+    std::erase_if(*names, [this](const std::string& name) { return left_out_.contains(name); });
   if (!blame_.trial().empty() && !without(unfit, definition).lack.empty()) unfit = std::move(suspected);
   unfit = unfit.size() == unable.size() ? left_out_ : with_unlinked(std::move(unfit), definition);
   return choose_among_linked(linked, std::move(unfit), definition);
@@ -101,7 +104,7 @@ void WorkerSetChooser::review_nodes() {
   }
 }
 
-WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const {
+WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) {
   Duration failing_nodes_heard = Duration::max();
   for (const auto& [name, member] : membership_.members()) {
     if (suspects_.remembers({Suspect::node, name}))
@@ -117,6 +120,7 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const 
       unfit.try_emplace(name, "it is so slow that it holds the others up; it gets work again when it is not");
     const auto term = suspects_.term_of({Suspect::node, name}, services_.loop.now());
     if (!term) continue;
+    if (!unfit.contains(name) && suspects_.has_inherited(name)) reserves_.suspects.push_back(name);
     unfit.try_emplace(
         name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
                           seconds_of(*term)));
@@ -124,16 +128,30 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const 
   return unfit;
 }
 
-WorkerSetChooser::Reasons WorkerSetChooser::with_spares(Reasons unfit) const {
-  std::vector<std::string> spares;
+size_t WorkerSetChooser::places_of(const RunMetadata& run) const {
+  const bool has_own = run.places() != 0 && run.phase() == RUN_ACTIVE;
+  return has_own ? run.places() : registry_.metadata().epoch_nodes();
+}
+
+/// The spares that fall least short of the other nodes come first.
+WorkerSetChooser::Reasons WorkerSetChooser::with_spares(Reasons unfit, size_t places) {
+  std::vector<const Member*> spares;
   size_t nodes = 0;
+  double threads = 1, budget = 1;
   for (const auto& [name, member] : membership_.members()) {
     if (member.leaving || unfit.contains(name)) continue;
-    member.is_spare() ? spares.push_back(name) : void(++nodes);
+    member.is_spare() ? spares.push_back(&member) : void(++nodes);
+    if (member.is_spare()) continue;
+    threads = std::max<double>(threads, member.status().threads());
+    budget = std::max(budget, budget_of(&member));
   }
-  for (const std::string& name : spares) {
-    if (nodes++ >= registry_.metadata().epoch_nodes())
-      unfit[name] = "it is a spare; it gets work when another node leaves or is lost";
+  std::ranges::stable_sort(spares, std::greater(), [&](const Member* spare) {
+    return std::min({spare->status().threads() / threads, budget_of(spare) / budget, 1.0});
+  });
+  for (const Member* spare : spares) {
+    if (nodes++ < places) continue;
+    unfit[spare->name()] = "it is a spare; it gets work when another node leaves or is lost";
+    reserves_.spares.push_back(spare->name());
   }
   return unfit;
 }
@@ -235,6 +253,7 @@ void WorkerSetChooser::forget_run() {
   room_needed_ = 0;
   narrow();
   left_out_.clear();
+  reserves_ = {};
 }
 
 }  // namespace halo

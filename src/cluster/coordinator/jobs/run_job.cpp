@@ -99,6 +99,7 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
   RunMetadata& run = latest_run(metadata);
   open_epoch(metadata, run, /*goes_on=*/adopts_);
   run.set_stepping(true);
+  note_places(run);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
@@ -184,6 +185,7 @@ void RunJob::steer(Epoch& epoch) {
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
     note_room(latest_run(metadata));
+    note_places(latest_run(metadata));
   });
 }
 

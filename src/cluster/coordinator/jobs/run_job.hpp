@@ -57,6 +57,8 @@ class RunJob final : public EpochJob {
 
   void note_room(RunMetadata& run) const;
   double room_bytes() const;
+  uint32_t staying_nodes() const;
+  void note_places(RunMetadata& run) const;
   struct DeletionWait {
     Duration until{}, next_look{};
   };

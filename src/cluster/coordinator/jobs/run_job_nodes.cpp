@@ -12,7 +12,7 @@ void RunJob::watch_members(Epoch& epoch) {
   const RunMetadata& run = this->run();
   if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
   // A newcomer that restores the lost region costs far less than one to which the others hand space over.
-  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
+  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() && staying_nodes() < run.places() &&
       resizer_->has_newcomer(run, epoch, control_.nodes())) {
     services_.log("epoch {} gives way to one with the nodes that have just come", epoch.number());
     orderly_ = true;
@@ -23,6 +23,16 @@ void RunJob::watch_members(Epoch& epoch) {
   if (must_halt_for_drain(epoch)) return epoch.halt();
   if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
 }
+
+/// One that is on its way out shares its place with the node that has come for it.
+uint32_t RunJob::staying_nodes() const {
+  return std::ranges::count_if(control_.nodes(), [this](const auto& node) {
+    const Member* member = membership_.find(node.first);
+    return member && !member->leaving && why_left_out(node.first).empty();
+  });
+}
+
+void RunJob::note_places(RunMetadata& run) const { run.set_places(std::max(run.places(), staying_nodes())); }
 
 /// To hand its region over would take such a node tens of steps, all at its own pace.
 bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {

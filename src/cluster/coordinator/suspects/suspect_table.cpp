@@ -35,7 +35,11 @@ void SuspectTable::restart_term(const Suspect& suspect, Duration time) {
 }
 
 void SuspectTable::note_use(const Suspect& suspect, Duration now) {
-  if (!is_sentenced(suspect) || term_of(suspect, now)) return;
+  if (!term_of(suspect, now)) release(suspect, now);
+}
+
+void SuspectTable::release(const Suspect& suspect, Duration now) {
+  if (!is_sentenced(suspect)) return;
   rows_[suspect].is_served = true;
   rows_[suspect].since = now;
 }

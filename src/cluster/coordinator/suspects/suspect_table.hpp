@@ -58,6 +58,13 @@ class SuspectTable {
   /// `node` has proved to be another, so it loses those failures, unless it has added to them.
   void disinherit(const std::string& node);
 
+  /// Whether all the failures of `node` are another's.
+  bool has_inherited(const std::string& node) const {
+    return remembers({Suspect::node, node}) && rows_.at({Suspect::node, node}).is_inherited;
+  }
+  /// Ends the term early. The next is twice as long, as if it had been served.
+  void release(const Suspect& suspect, Duration now);
+
   /// The term that the suspect is serving, if it is.
   std::optional<Duration> term_of(const Suspect& suspect, Duration now) const;
   /// Unlike `term_of`, this lasts beyond the term, until `note_use`.
