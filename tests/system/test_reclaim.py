@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import socket
 import subprocess
 import threading
 import time
@@ -26,6 +27,14 @@ HEADERS = {
     EVENTS: ("Metadata", "true"),
     OWN_NAME: ("Metadata", "true"),
 }
+
+
+def has_ipv6():
+    try:
+        socket.socket(socket.AF_INET6).close()
+    except OSError:
+        return False
+    return True
 
 
 def events(*rows):
@@ -112,11 +121,33 @@ def test_a_page_that_makes_no_sense_is_no_notice_and_a_later_one_is_heeded(servi
         assert command.errors.count("no notice can be read") == 1
 
 
+def test_a_wave_of_notices_costs_one_question_for_the_machines_name(service, idle):
+    """Azure's service refuses more than five requests in a second."""
+    end = formatdate(time.time() + 3000, usegmt=True)
+    wave = [("Preempt", [f"vm{number}"], end) for number in range(2, 10)]
+    service.pages[EVENTS] = events(*wave)
+    with idle.command("reclaim", "n3", service.option, "--cloud=azure") as command:
+        wait_until(lambda: service.asked.count(EVENTS) > 1, "a second question")
+        service.pages[EVENTS] = events(*wave, ("Preempt", ["vm1"], end))
+        seconds_left(command)
+    assert service.asked.count(OWN_NAME) == 1
+
+
+@pytest.mark.skipif(not has_ipv6(), reason="needs IPv6")
+@pytest.mark.parametrize("loopback", ["::ffff:7f00:1", "::FFFF:127.0.0.1"])
+def test_an_ipv6_address_with_letters_is_asked(service, idle, loopback):
+    service.pages |= notice_pages(3000)
+    with idle.command("reclaim", "n3", f"--url=http://[{loopback}]:{service.server_port}") as command:
+        assert seconds_left(command) > 30
+
+
 def test_it_asks_nobody_unless_it_is_told_whom(service, idle):
     file = f"--cluster={idle.file}"
     assert "give --cloud" in halo("reclaim", "n3", file, code=2).errors
     assert "aws, azure, gcp" in halo("reclaim", "n3", "--cloud=mine", service.option, file, code=2).errors
     assert "http://HOST" in halo("reclaim", "n3", service.option.replace("http://", ""), file, code=2).errors
+    beyond = f"--url=http://127.0.0.1:{service.server_port + 65536}"
+    assert "http://HOST" in halo("reclaim", "n3", beyond, file, code=2).errors
     assert service.asked == []
 
 

@@ -105,6 +105,22 @@ TEST_F(UnseenHold, KeepsItsSaveUntilTheReaderWakesAndEnds) {
   EXPECT_TRUE(is_deleted());
 }
 
+TEST_F(UnseenHold, KeepsItsRunFromBeingForgottenUntilTheReaderWakesAndEnds) {
+  const uint64_t run = catalogue.run.id();
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
+  bool is_forgotten = false;
+  cluster.client().forget(run, [&](const auto&) { is_forgotten = true; });
+  cluster.world.run_for(3 * Hold::grace);
+  cluster.coordinator().restart();
+  cluster.world.run_for(3 * Hold::grace);
+  ASSERT_FALSE(is_forgotten);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+  reader.resume();
+  cluster.world.run_for(Hold::grace);
+  reader.crash();
+  cluster.await([&] { return is_forgotten; });
+}
+
 TEST_F(UnseenHold, IsNotEndedByAnotherReaderOfItsSave) {
   sim::Machine& other = cluster.world.add_client("other");
   other.process().emplace<Hold>(other.process().loop(), other.process().network(), catalogue.replicas,
