@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <iomanip>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -17,10 +18,13 @@ namespace {
 using namespace std::chrono_literals;
 using TimeLeft = std::optional<std::chrono::duration<double>>;
 
+}  // namespace
+
 /// It follows no redirection and uses no proxy, so only the named address is asked.
 class NoticeService {
  public:
-  NoticeService(const std::string& origin, std::string path) : http_(origin), path_(std::move(path)) {
+  NoticeService(const std::string& host, int port, std::string path)
+      : http_(host, port), path_(std::move(path)) {
     http_.set_connection_timeout(2s);
     http_.set_read_timeout(2s);
   }
@@ -32,6 +36,11 @@ class NoticeService {
   std::optional<std::string> find(const std::string& path, const httplib::Headers& headers) {
     const httplib::Result answer = http_.Get(path_ + path, headers);
     return answer && answer->status == 404 ? std::nullopt : std::optional(body_of(answer));
+  }
+  /// For a page that never changes. A service limits how often it may be asked.
+  const std::string& get_once(const std::string& path, const httplib::Headers& headers) {
+    if (!lasting_pages_.contains(path)) lasting_pages_.emplace(path, get(path, headers));
+    return lasting_pages_.at(path);
   }
   std::string put(const std::string& path, const httplib::Headers& headers) {
     return body_of(http_.Put(path_ + path, headers, "", "text/plain"));
@@ -46,7 +55,10 @@ class NoticeService {
 
   httplib::Client http_;
   std::string path_;
+  std::map<std::string, std::string> lasting_pages_;
 };
+
+namespace {
 
 /// The `usual` time if the moment cannot be read, since the machine goes all the same.
 TimeLeft time_until(const std::string& utc, const char* format, std::chrono::seconds usual) {
@@ -80,8 +92,8 @@ TimeLeft ask_azure(NoticeService& service) {
   TimeLeft least;
   for (const nlohmann::json& event : schedule.at("Events")) {
     if (event.at("EventType") != "Preempt" && event.at("EventType") != "Terminate") continue;
-    const std::string name =
-        service.get("/metadata/instance/compute/name?api-version=2021-02-01&format=text", headers);
+    const std::string& name =
+        service.get_once("/metadata/instance/compute/name?api-version=2021-02-01&format=text", headers);
     const std::vector<std::string> machines = event.at("Resources");
     if (std::ranges::count(machines, name) == 0) continue;
     // An event that has begun names no time.
@@ -128,17 +140,20 @@ ReclaimNotices::ReclaimNotices(const std::optional<std::string>& cloud, const st
     throw BadInput(fmt::format("give --cloud with one of {}, or --url", fmt::join(clouds(), ", ")));
   const std::string whole = url.value_or(form_->url);
   std::smatch parts;
-  if (!std::regex_match(whole, parts, std::regex(R"((http://([\w.-]+|\[[\da-f:]+\])(:\d{1,5})?)(/[!-~]*)?)")))
+  const std::regex form(R"((http://(?:([\w.-]+)|\[([\da-fA-F:.]+)\])(?::(\d{1,5}))?)(/[!-~]*)?)");
+  const int port = !std::regex_match(whole, parts, form) ? 0 : parts[4].matched ? std::stoi(parts[4]) : 80;
+  if (port == 0 || port > UINT16_MAX)
     throw BadInput(fmt::format("--url must be of the form http://HOST[:PORT][/PATH], not '{}'", whole));
-  origin_ = parts[1];
-  path_ = parts[4];
-  if (cloud && path_.ends_with('/')) path_.pop_back();
-  if (!cloud && path_.empty()) path_ = "/";
+  std::string path = parts[5];
+  if (cloud && path.ends_with('/')) path.pop_back();
+  if (!cloud && path.empty()) path = "/";
+  url_ = parts[1].str() + path;
+  // httplib cannot itself take every URL apart.
+  service_ = std::make_unique<NoticeService>(parts[parts[2].matched ? 2 : 3].str(), port, std::move(path));
 }
 
-TimeLeft ReclaimNotices::ask() const {
-  NoticeService service(origin_, path_);
-  return form_->ask(service);
-}
+ReclaimNotices::~ReclaimNotices() = default;
+
+TimeLeft ReclaimNotices::ask() { return form_->ask(*service_); }
 
 }  // namespace halo::cli

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 namespace halo::cli {
 
 struct NoticeForm;
+class NoticeService;
 
 class ReclaimNotices {
  public:
@@ -18,15 +20,17 @@ class ReclaimNotices {
   /// With a `cloud`, `url` takes the place of its service's address. With none, `url` itself answers with the
   /// seconds that are left. Asks nothing yet. Throws BadInput.
   ReclaimNotices(const std::optional<std::string>& cloud, const std::optional<std::string>& url);
+  ~ReclaimNotices();
 
-  std::string url() const { return origin_ + path_; }
+  const std::string& url() const { return url_; }
   /// The time that the machine has left, which may be negative, or nothing if there is no notice. Throws if
   /// there is no answer, or none that can be understood.
-  std::optional<std::chrono::duration<double>> ask() const;
+  std::optional<std::chrono::duration<double>> ask();
 
  private:
   const NoticeForm* form_;
-  std::string origin_, path_;
+  std::string url_;
+  std::unique_ptr<NoticeService> service_;
 };
 
 }  // namespace halo::cli

@@ -23,7 +23,7 @@ struct ReclaimOptions {
 constexpr std::chrono::seconds time_between_asks(1);
 
 /// A service that fails may give notice later, so this never gives up. It says when the trouble changes.
-double await_seconds_left(const ReclaimNotices& notices) {
+double await_seconds_left(ReclaimNotices& notices) {
   for (std::string trouble;; std::this_thread::sleep_for(time_between_asks)) {
     try {
       // The notice may have come just after the last question.
@@ -37,7 +37,7 @@ double await_seconds_left(const ReclaimNotices& notices) {
 }
 
 void reclaim(const ReclaimOptions& options) {
-  const ReclaimNotices notices(options.cloud, options.url);
+  ReclaimNotices notices(options.cloud, options.url);
   const ClusterFile cluster = read_cluster_file(options.cluster.cluster);
   const std::vector<std::string> nodes =
       options.nodes.empty() ? std::vector{own_address(cluster)} : options.nodes;
