@@ -178,14 +178,24 @@ std::string ClientService::why_not_forgotten(uint64_t run) const {
   for (const Held& held : held_) {
     if (run == 0 && held.request.submit().reader() != 0) submitters.insert(held.request.submit().reader());
   }
+  const auto is_meant = [&](uint64_t read) {
+    return (run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr;
+  };
   for (const auto& [name, member] : membership_.members()) {
     for (const wire::Heartbeat::Reading& reading : member.latest.readings()) {
       const uint64_t read = reading.run();
       if (submitters.contains(reading.reader())) continue;
-      if ((run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr)
+      if (is_meant(read))
         return fmt::format("run {} is being read, as by `halo archive`, and is forgotten when that has ended",
                            read);
     }
+  }
+  for (const uint64_t read : collector_.runs_with_unseen_readers()) {
+    if (!is_meant(read)) continue;
+    return fmt::format(
+        "run {} was being read when the nodes restarted, and that command may be paused: wake it; if it has "
+        "ended, restart all nodes at once, or wait until the disks need the room",
+        read);
   }
   return "";
 }

@@ -55,6 +55,8 @@ class GarbageCollector {
   const std::set<SaveId>& being_read() const { return being_read_; }
   /// Of any state of the run. It counts a client that has only just been told of one.
   bool has_readers(uint64_t run) const;
+  /// See open_holds.hpp.
+  std::set<uint64_t> runs_with_unseen_readers() const { return open_holds_.runs_with_unseen(membership_); }
   uint64_t readers_version() const { return readers_version_; }
 
   /// Gives the membership new orders for the nodes, if that is due.

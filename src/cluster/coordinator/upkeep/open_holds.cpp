@@ -5,7 +5,6 @@
 namespace halo {
 
 bool OpenHolds::look(const Membership& membership, Duration now) {
-  const auto key_of = [](const wire::Hold& hold) { return Key(wire::decode(hold.save()), hold.reader()); };
   std::set<Key> open, broken;
   for (const auto& [name, member] : membership.members()) {
     for (const wire::Hold& hold : member.latest.holds())
@@ -30,6 +29,21 @@ std::set<SaveId> OpenHolds::saves() const {
   std::set<SaveId> saves;
   for (const auto& [hold, seen] : last_seen_) saves.insert(hold.first);
   return saves;
+}
+
+std::set<uint64_t> OpenHolds::runs_with_unseen(const Membership& membership) const {
+  std::set<Key> unseen, seen;
+  for (const auto& [hold, time] : last_seen_) unseen.insert(hold);
+  for (const auto& [name, member] : membership.members()) {
+    for (const wire::Hold& hold : member.latest.holds()) seen.insert(key_of(hold));
+    if (has_inherited_) continue;
+    for (const wire::Hold& hold : member.latest.told_holds()) unseen.insert(key_of(hold));
+  }
+  std::set<uint64_t> runs;
+  for (const Key& hold : unseen) {
+    if (!seen.contains(hold)) runs.insert(hold.first.run);
+  }
+  return runs;
 }
 
 void OpenHolds::add_to(wire::Housekeeping& housekeeping) const {

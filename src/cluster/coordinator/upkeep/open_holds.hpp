@@ -20,10 +20,14 @@ class OpenHolds {
   size_t end_unseen(Duration now, const std::function<bool(const SaveId&)>& may_go);
 
   std::set<SaveId> saves() const;
+  /// The runs of the holds that no member now has. Until the first look, the members' lists tell.
+  std::set<uint64_t> runs_with_unseen(const Membership& membership) const;
   void add_to(wire::Housekeeping& housekeeping) const;
 
  private:
   using Key = std::pair<SaveId, Address>;  ///< with its reader
+
+  static Key key_of(const wire::Hold& hold) { return {wire::decode(hold.save()), hold.reader()}; }
 
   std::map<Key, Duration> last_seen_;
   bool has_inherited_ = false;
