@@ -89,10 +89,23 @@ void CoordinatorLink::tick() {
   if (std::exchange(disk_hung_, hangs) != hangs)
     services_.log("{}", hangs ? "its disk hangs, so its copies are made elsewhere" : "its disk works again");
   model_copy_.tick();
+  note_broken_holds();
   if (!in_touch()) hooks_.unheard();
   if (!tie_) return;
   const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
   if (services_.loop.now() - sent_ >= interval - tick_period / 2) beat();
+}
+
+/// A hold may lapse here before any coordinator has heard of its end, and would then count as unseen for
+/// good.
+void CoordinatorLink::note_broken_holds() {
+  if (told_holds_.empty()) return;
+  for (const PlacedHold& placed : services_.checkpoint_store.placed_holds()) {
+    for (wire::Hold& told : told_holds_) {
+      if (told.reader() == placed.reader && wire::decode(told.save()) == placed.save)
+        told.set_is_broken(placed.is_broken);
+    }
+  }
 }
 
 /// Finds files that have vanished. Only the first heartbeat waits for this: a slow disk is no death.

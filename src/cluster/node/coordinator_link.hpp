@@ -46,6 +46,7 @@ class CoordinatorLink {
   void tick();
   void take_inventory();
   void add_inventory(wire::Heartbeat& heartbeat);
+  void note_broken_holds();
   void scan_disk();
   void tidy(const wire::Housekeeping& housekeeping);
   bool knows_better(const wire::Housekeeping::Keep& keep, uint64_t timeline) const;

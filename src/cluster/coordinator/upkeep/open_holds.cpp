@@ -9,9 +9,11 @@ bool OpenHolds::look(const Membership& membership, Duration now) {
   for (const auto& [name, member] : membership.members()) {
     for (const wire::Hold& hold : member.latest.holds())
       (hold.is_broken() ? broken : open).insert(key_of(hold));
-    // Later the members only repeat this coordinator's list, and would bring back what it has just ended.
-    if (has_inherited_) continue;
-    for (const wire::Hold& hold : member.latest.told_holds()) last_seen_[key_of(hold)] = now;
+    for (const wire::Hold& hold : member.latest.told_holds()) {
+      if (hold.is_broken()) broken.insert(key_of(hold));
+      // Later the members only repeat this coordinator's list, and would bring back what it has just ended.
+      if (!has_inherited_) last_seen_[key_of(hold)] = now;
+    }
   }
   bool has_changed = !std::exchange(has_inherited_, true);
   for (const Key& hold : open) has_changed |= last_seen_.insert_or_assign(hold, now).second;
