@@ -47,14 +47,34 @@ TEST_P(StarvedNodes, ThatAllLoseSecondsAtATimeStillSave) {
 
 INSTANTIATE_TEST_SUITE_P(Seconds, StarvedNodes, testing::Values(2, 4, 7));
 
+/// For several terms, and then until the link has been mended and the node is back.
+void expect_no_work_while_slow(SmallCluster& cluster, const Transcript& told, sim::Machine& slow,
+                               uint64_t usual) {
+  const auto has_agents = [&] {
+    const ClusterStatus status = cluster.status();
+    const auto node = std::ranges::find(status.nodes(), slow.address(), &NodeStatus::address);
+    return node != status.nodes().end() && node->agents() != 0;
+  };
+  for (Duration time{}; time < 10min; time += 10s) {
+    ASSERT_GT(steps_in(cluster, told, 10s), usual / 2) << seconds_of(time);
+    ASSERT_FALSE(has_agents()) << seconds_of(time);
+  }
+  slow.faults.per_byte_in = {};
+  for (Duration time{}; !has_agents(); time += 10s) {
+    ASSERT_LT(time, 15min);
+    cluster.world.run_for(10s);
+  }
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
 TEST(SlowLink, OfAFollowerDoesNotHoldUpTheRun) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
   const uint64_t usual = steps_in(cluster, told, 10s);
-  cluster.followers().back()->faults.per_byte_in = 40us;
+  sim::Machine& slow = *cluster.followers().back();
+  slow.faults.per_byte_in = 40us;
   cluster.world.run_for(100s);
-  EXPECT_GT(steps_in(cluster, told, 10s), usual / 2);
-  EXPECT_THAT(told.rollbacks, IsEmpty());
+  expect_no_work_while_slow(cluster, told, slow, usual);
 }
 
 TEST(SlowLink, OfTheCoordinatorCostsItTheRole) {
@@ -66,8 +86,7 @@ TEST(SlowLink, OfTheCoordinatorCostsItTheRole) {
   ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.node(first).is_coordinator(); }, 60s));
   cluster.world.run_for(20s);
   EXPECT_NE(cluster.status().coordinator(), first.address());
-  EXPECT_GT(steps_in(cluster, told, 10s), usual / 2);
-  EXPECT_THAT(told.rollbacks, IsEmpty());
+  expect_no_work_while_slow(cluster, told, first, usual);
 }
 
 TEST(SlowLink, OfEveryNodeMovesNoRole) {
