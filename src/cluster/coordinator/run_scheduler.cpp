@@ -1,5 +1,6 @@
 #include "cluster/coordinator/run_scheduler.hpp"
 
+#include "cluster/coordinator/suspects/slow_links.hpp"
 #include "cluster/timeline.hpp"
 #include "cluster/upgrades.hpp"
 
@@ -101,6 +102,9 @@ void RunScheduler::watch_speeds() {
   const Duration now = context_.services.loop.now();
   if (now < next_look_at_speeds_) return;
   next_look_at_speeds_ = now + std::ssize(membership.members()) * 500us;
+  if (epoch_->halo_bytes_a_second() && !membership.suspects().all(Suspect::slow_link).empty())
+    review_slow_links(context_.services, membership, epoch_->roster().names(),
+                      *epoch_->halo_bytes_a_second());
   const double own_round_trip = membership.own_round_trip_seconds();
   std::vector<SlowNodes::Pace> paces;
   for (const auto& [name, member] : membership.members()) {

@@ -137,6 +137,11 @@ std::string Epoch::why_no_state_yet() const {
   return reached_step() || services_.loop.now() < tell_of_opening_ ? "" : opening_;
 }
 
+std::optional<double> Epoch::halo_bytes_a_second() const {
+  const double seconds = seconds_of(planner_.window().time_between_steps());
+  return seconds > 0 ? std::optional(halo_bytes_ / seconds) : std::nullopt;
+}
+
 void Epoch::note_speeds(SpeedMemory& memory) const {
   memory.note(roster_.names(), balance_control_.balancer().speeds());
 }
@@ -174,6 +179,7 @@ void Epoch::enter(const StepTotal& step) {
   if (const auto mistake = ledger_.enter(step)) return give_up(fatal_fault(*mistake));
   const Duration now = last_progress_ = last_step_time_ = services_.loop.now();
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
+  halo_bytes_ = std::lerp(halo_bytes_, static_cast<double>(sum.halo_bytes()) / nodes, 0.25);
   saves_.note(sum, now);
   planner_.reach(sum, now, balance_control_.is_pressed());
   if (planner_.rests_at(sum.step())) rest();

@@ -33,6 +33,8 @@ class Epoch {
   std::optional<uint64_t> reached_step() const { return planner_.reached_step(); }
   /// Of the state that it has reached, on all nodes.
   double memory_bytes() const { return memory_bytes_; }
+  /// That the mean node has lately sent. Nothing until some steps have been made.
+  std::optional<double> halo_bytes_a_second() const;
   Duration last_progress() const { return last_progress_; }
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
@@ -137,6 +139,7 @@ class Epoch {
 
   uint64_t plans_ = 0;  ///< that have been sent
   double memory_bytes_ = 0;
+  double halo_bytes_ = 0;  ///< of a recent step, for each node
   Duration last_progress_;
   Duration last_step_time_ = last_progress_;
   std::optional<Shortage> shortage_;

@@ -106,6 +106,8 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   member.joined = services_.loop.now();
   member.has_suspect_disk = suspects_.is_sentenced({Suspect::disk, status.name()});
   if (heartbeat.has_blamed_itself()) suspects_.sentence({Suspect::node, status.name()}, member.joined);
+  if (heartbeat.has_slow_link() && member.is_stranger)
+    suspects_.sentence_for_link(status.name(), member.joined);
   awaits_expected_ &= members_.size() < expected_nodes_;
   ++unanswered_;
   services_.log("node {} has joined", status.name());
@@ -503,6 +505,8 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   if (member->leaving || member->may_end || member->awaits_folder_id())
     heartbeat_reply.set_incarnation(member->latest.incarnation());
   if (member->owes_speed_test()) heartbeat_reply.set_speed_test(member->speed_test);
+  if (member->load_test.id() != 0) *heartbeat_reply.mutable_load_test() = member->load_test;
+  heartbeat_reply.set_has_slow_link(suspects_.is_sentenced({Suspect::slow_link, member->name()}));
   if (member->owes_link_test()) {
     heartbeat_reply.mutable_link_test()->set_id(member->link_test);
     for (const auto& [address, name] : names_) heartbeat_reply.mutable_link_test()->add_peers(address);

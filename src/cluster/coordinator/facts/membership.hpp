@@ -56,6 +56,7 @@ struct Member {
   Duration passed_padding{};
   std::optional<Duration> owes_padding_since;
   uint64_t link_test = 0, speed_test = 0;  ///< the latest that it has been asked for
+  wire::LoadTest load_test;                ///< likewise; has no id once it has been judged
 
   bool is_retired() const { return leaving && !is_draining; }
   bool is_spare() const { return latest.is_spare() && !has_had_work; }
@@ -197,6 +198,10 @@ class Membership {
   void ask_to_test_links(const std::string& name);
   bool owes_link_test(const std::string& name) const { return find(name) && find(name)->owes_link_test(); }
   void ask_to_test_speed(const std::string& name);
+  /// The member hears of it with its next heartbeat reply.
+  void set_load_test(const std::string& name, wire::LoadTest test) {
+    members_.at(name).load_test = std::move(test);
+  }
   void set_outsiders(std::vector<Address> nodes) { outsiders_ = std::move(nodes); }
   /// Asks the member to become the coordinator.
   void nominate(const std::string& name);

@@ -78,7 +78,9 @@ void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
   }
   for (const Pace& node : nodes) {
     const Suspect suspect{Suspect::processor, node.name};
-    if (suspects_.is_sentenced(suspect) && !suspects_.term_of(suspect, now)) candidates_.push_back(node.name);
+    if (suspects_.is_sentenced(suspect) && !suspects_.term_of(suspect, now) &&
+        !suspects_.is_sentenced({Suspect::slow_link, node.name}))
+      candidates_.push_back(node.name);
   }
   std::ranges::sort(candidates_);
   std::ranges::sort(controls_);
@@ -111,7 +113,11 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
     if (failed_tests_ < tests_to_fail) {
       candidates_.push_back(name);
     } else {
-      orders.sentences[name] = suspects_.sentence({Suspect::processor, name}, now);
+      const Pace& node = *std::ranges::find(nodes, name, &Pace::name);
+      const bool is_for_link = node.round_trip_seconds / harmless_round_trip_seconds_ >
+                               std::max(node.stops_slowness, slowness_to_test);
+      orders.sentences[name] = is_for_link ? suspects_.sentence_for_link(name, now)
+                                           : suspects_.sentence({Suspect::processor, name}, now);
       tested_.erase(name);
     }
   }

@@ -5,7 +5,8 @@
 // waiting than it computes. That may be its region's cost, which is the balancer's business. So it and two
 // ordinary nodes, the *controls*, then do the same fixed work at the same time: a *speed test*. Only a node
 // that fails several in a row is sentenced. When its term is over it is tested again, and gets a region only
-// if it passes. journal/slow-nodes.md has the figures.
+// if it passes. One whose link was the cause must first pass the test of slow_links.hpp.
+// journal/slow-nodes.md has the figures.
 #pragma once
 
 #include <span>

@@ -23,6 +23,7 @@ struct Suspect {
   enum Kind : uint8_t {
     node,       ///< was lost, or brought a fault: it gets no region
     processor,  ///< is far slower than the others: its node gets no region
+    slow_link,  ///< is why that node was found so slow: its processor is not tested again until this has been
     link,       ///< has ended an epoch: only one of its ends gets a region
     disk,       ///< refuses shards, or is slow: it gets only the copies that can go nowhere else
     model,      ///< has been sent to the node, and is not loaded there: it is not sent again
@@ -40,6 +41,11 @@ class SuspectTable {
   uint32_t count_failure(const Suspect& suspect, Duration now);
   /// Begins a term, and returns it. It is twice the last only if that was served.
   Duration sentence(const Suspect& suspect, Duration now, Duration least_term = {});
+  /// The same for a node that is slow because its link is.
+  Duration sentence_for_link(const std::string& node, Duration now) {
+    sentence({Suspect::slow_link, node}, now);
+    return sentence({Suspect::processor, node}, now);
+  }
   /// Counts a failure, and sentences the suspect unless it is the first.
   std::optional<Duration> accuse(const Suspect& suspect, Duration now, Duration least_term = {});
   /// The suspect was absent or unsound until `time`, so a term that it has not served runs from then.
