@@ -11,8 +11,8 @@ using testing::HasSubstr;
 
 class Heirs : public Resizing {
  protected:
-  void begin(size_t nodes, const RunDefinition& definition) {
-    Resizing::begin(nodes, definition);
+  void begin(size_t nodes, const RunDefinition& definition, const NodeOptions& options = {}) {
+    Resizing::begin(nodes, definition, options);
     cluster->world.on_send = [this](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
       if (lane == Lane::halo) see_frame(from, to, peek_frame(message));
       if (lane == Lane::control) see_message(wire::open(message));
@@ -411,10 +411,10 @@ TEST_F(HeirWithOtherBits, GetsNoWorkFromACoordinatorThatComesJustThen) {
 TEST_F(HeirWithOtherBits, GetsNoWorkAfterItAndTheCoordinatorHaveRestarted) {
   drain_one_of(4);
   cluster->await([&] { return !told->rollbacks.empty(); });
-  for (sim::Machine* machine : {heir, &cluster->coordinator()}) {
-    machine->crash();
-    machine->start();
-  }
+  sim::Machine& coordinator = cluster->coordinator();
+  heir->restart();
+  cluster->options.load_model = sound_loader;
+  coordinator.restart();
   cluster->expect_right_ending(*told);
 }
 

@@ -158,11 +158,11 @@ TEST_F(LostRegions, AreReplayedOneAfterAnotherIfAStepIsSavedBetween) {
 }
 
 TEST_F(LostRegions, OfYoungReplacementsAreReplayedToo) {
-  begin(5, moving(400, 20), 0);
+  begin(5, moving(700, 30), 0);
   sim::Machine* victim = cluster->followers()[0];
   for (size_t losses_so_far = 0; losses_so_far < 4; ++losses_so_far) {
-    await_save();
-    cluster->await([&] { return told->progress > told->saved.back().step() + 2; });
+    await_save(), await_save(), await_save();
+    cluster->await([&] { return told->progress > told->saved.back().step() + 5; });
     victim->crash();
     victim = &cluster->add_node();
     cluster->await([&] { return told->rollbacks.size() > losses_so_far; });

@@ -47,22 +47,33 @@ TEST_P(StarvedNodes, ThatAllLoseSecondsAtATimeStillSave) {
 
 INSTANTIATE_TEST_SUITE_P(Seconds, StarvedNodes, testing::Values(2, 4, 7));
 
-/// For several terms, and then until the link has been mended and the node is back.
-void expect_no_work_while_slow(SmallCluster& cluster, const Transcript& told, sim::Machine& slow,
+bool is_stepping(SmallCluster& cluster, const sim::Machine& machine) {
+  const ClusterStatus status = cluster.status();
+  const auto node = std::ranges::find(status.nodes(), machine.address(), &NodeStatus::address);
+  return node != status.nodes().end() && node->state() == NodeStatus::STEPPING;
+}
+
+/// Ten minutes are several terms.
+void expect_no_work_while_slow(SmallCluster& cluster, const Transcript& told, const sim::Machine& slow,
                                uint64_t usual) {
-  const auto has_agents = [&] {
-    const ClusterStatus status = cluster.status();
-    const auto node = std::ranges::find(status.nodes(), slow.address(), &NodeStatus::address);
-    return node != status.nodes().end() && node->agents() != 0;
-  };
   for (Duration time{}; time < 10min; time += 10s) {
     ASSERT_GT(steps_in(cluster, told, 10s), usual / 2) << seconds_of(time);
-    ASSERT_FALSE(has_agents()) << seconds_of(time);
+    ASSERT_FALSE(is_stepping(cluster, slow)) << seconds_of(time);
   }
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(SlowLink, ThatIsMendedGetsWorkAgain) {
+  SmallCluster cluster(4);
+  const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
+  sim::Machine& slow = *cluster.followers().back();
+  slow.faults.per_byte_in = 40us;
+  cluster.world.run_for(70s);
+  ASSERT_FALSE(is_stepping(cluster, slow));
   slow.faults.per_byte_in = {};
-  for (Duration time{}; !has_agents(); time += 10s) {
-    ASSERT_LT(time, 15min);
-    cluster.world.run_for(10s);
+  for (Duration time{}; !is_stepping(cluster, slow); time += 5s) {
+    ASSERT_LT(time, 5min);
+    cluster.world.run_for(5s);
   }
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace halo {
 namespace {
 
@@ -56,8 +58,9 @@ TEST(SpeedMemory, ANewcomerIsTakenForAUsualMachineHoweverLongTheOthersWereStoppe
   const Names names{"a", "b", "c", "d", "e"};
   MachineSpeeds speeds = memory.recall(names);
   for (size_t load_report = 0; load_report < 2000; ++load_report) {
-    const std::vector<double> usual = speeds.usual_slowness();
-    std::vector<std::optional<double>> times(usual.begin(), usual.end());
+    std::vector<double> usual = speeds.usual_slowness();
+    std::ranges::sort(usual);
+    std::vector<std::optional<double>> times(names.size(), usual[names.size() / 2]);
     *times[load_report % names.size()] *= 2;
     speeds.note(times, {8, 0.1});
   }
