@@ -692,3 +692,14 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |
+| [heir-with-other-bits-steps-on.md](heir-with-other-bits-steps-on.md) | An heir that was known to compute other bits got a region |
+| [scale-of-speeds-drifts.md](scale-of-speeds-drifts.md) | A replacement got many times its share |
+| [no-copies-during-a-replay.md](no-copies-during-a-replay.md) | No lost copy was made during a restore or a replay |
+| [status-is-silent-during-a-replay.md](status-is-silent-during-a-replay.md) | A run that was replaying gave no reason for standing still |
+| [late-spare-never-steps-in.md](late-spare-never-steps-in.md) | A spare that came after a loss stayed idle for good |
+| [unfit-spare-hides-a-fit-one.md](unfit-spare-hides-a-fit-one.md) | A weak spare hid a fit one |
+| [young-replacement-is-set-aside.md](young-replacement-is-set-aside.md) | The replacement for a young node was set aside, and all rolled back |
+| [slow-link-gets-work-again.md](slow-link-gets-work-again.md) | A node with a narrow link got work again after every term |
+| [azure-wave-is-never-heard.md](azure-wave-is-never-heard.md) | `reclaim` missed a wave of Azure's notices |
+| [reclaim-never-asks-an-ipv6-address.md](reclaim-never-asks-an-ipv6-address.md) | `reclaim` never asked an IPv6 address with a letter in it |
+| [forget-deletes-under-paused-reader.md](forget-deletes-under-paused-reader.md) | `forget` did not wait for a paused reader after a rolling restart |

@@ -11,6 +11,6 @@ It is then sentenced like any slow node, and passes its role on like one that ke
 Hence probes on both sides, the shortest to the coordinator against the longest to the others.
 
 **Seen on the way.** In the simulation the link carries only 25 kB a second. Long after the role had moved, that node was dropped, came back, passed its speed test, was given work and was dropped again, which cost one rollback.
-Simulated speed tests vary fiftyfold, which probably let it pass. The unit test therefore ends 30 s after the move.
+Simulated speed tests vary fiftyfold, which probably let it pass. The unit test therefore ended 30 s after the move, until [that was mended](slow-link-gets-work-again.md).
 
 **Test.** `SlowLink`, and [the case](../../tests/cases/cluster/coordinator_with_slow_link_keeps_its_role.py). **Cost.** Nothing while heartbeats are quick; otherwise up to 25 probes a second in the whole cluster.
