@@ -95,16 +95,11 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
   if (inherited_seconds_ > 0) steps_ = std::min(steps_, memory_steps);
   inherited_seconds_ = std::max(0.0, inherited_seconds_ - period.steps * period.step_seconds);
   const double median_before = median(usual_slowness());
-  std::vector<double> ratios;
-  for (size_t node = 0; node < machines_.size(); ++node) {
-    if (slowness[node]) ratios.push_back(*slowness[node] / machines_[node].mean);
-  }
-  const double unit = median(std::move(ratios));
   std::vector<double> changes, spreads;
   for (size_t node = 0; node < machines_.size(); ++node) {
     Machine& machine = machines_[node];
     if (!slowness[node]) continue;
-    const double now = *slowness[node] / unit;
+    const double now = *slowness[node];
     // In the first load report, all differences between the machines may be noise.
     changes.push_back(std::abs(std::log(now / std::exchange(machine.last, now).value_or(machine.mean))));
     machine.noise = std::lerp(machine.noise, changes.back(), 0.1);
@@ -118,8 +113,9 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
     spreads.push_back(std::sqrt(machine.variance) / machine.mean);
   }
   if (changes.empty()) return;
-  // Stops only ever add time, so the means would otherwise rise without end.
-  const double drift = median(usual_slowness()) / median_before;
+  // Each report is measured against these means, and stops only ever add time, so they would rise without
+  // end.
+  const double drift = weight == 1 ? 1 : median(usual_slowness()) / median_before;
   for (size_t node = 0; node < machines_.size(); ++node) {
     if (slowness[node]) machines_[node].rescale(drift);
   }

@@ -42,7 +42,7 @@ class MachineSpeeds {
   };
   /// The share that a load report would get in what is remembered.
   double weight_of(const Period& period) const;
-  /// A report tells only how the machines compare, so it leaves the median's slowness as it was.
+  /// The first report sets the median's slowness. Later ones tell only how the machines compare.
   void note(std::span<const std::optional<double>> slowness, const Period& period);
 
   /// Of one thread of each machine. The median is about 1.
