@@ -185,6 +185,28 @@ TEST_F(LostRegions, AreNotRestoredAgainForANodeThatComesWhenASpareHasThePlace) {
   EXPECT_THAT(restoring_epochs, SizeIs(1));
 }
 
+TEST_F(LostRegions, AreReplayedUnlessANodeHasDiedInAStepThatIsNotStoredYet) {
+  for (const uint64_t deaths_step : {10, 25}) {
+    replays.clear();
+    RunDefinition definition = long_run(200);
+    definition.set_save_every(200);
+    definition.add_keep_steps(20);
+    begin(4, definition, 0);
+    cluster->await([&] { return !told->saved.empty(); });
+    Death& death = cluster->options.last_death.emplace();
+    death.set_run(cluster->status().runs(0).run());
+    death.set_epoch(first_epoch);
+    death.set_step(deaths_step);
+    death.set_cause(Death::KILLED);
+    cluster->options.is_spare = true;
+    cluster->add_node();
+    cluster->world.run_for(2s);
+    cause(Loss::killed);
+    cluster->expect_right_ending(*told);
+    EXPECT_EQ(replays.size(), deaths_step <= 20 ? 1 : 0) << deaths_step;
+  }
+}
+
 TEST_F(LostRegions, WithNoReplacementRollAllBack) {
   begin(4, moving(200, 20), 0);
   cause(Loss::killed);
