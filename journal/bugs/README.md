@@ -703,3 +703,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [azure-wave-is-never-heard.md](azure-wave-is-never-heard.md) | `reclaim` missed a wave of Azure's notices |
 | [reclaim-never-asks-an-ipv6-address.md](reclaim-never-asks-an-ipv6-address.md) | `reclaim` never asked an IPv6 address with a letter in it |
 | [forget-deletes-under-paused-reader.md](forget-deletes-under-paused-reader.md) | `forget` did not wait for a paused reader after a rolling restart |
+| [restarted-node-turns-replays-off.md](restarted-node-turns-replays-off.md) | One restarted node turned replays off |

@@ -127,7 +127,8 @@ std::string Casting::cast(Adoption& adoption, const Facts& facts) {
   }
   if (!can_be_replayed(facts.model))
     return "a region of a model with a solver, or with no longest_move, cannot be replayed";
-  if (!facts.run.deaths().empty()) return "the model may be what ends nodes";
+  if (std::ranges::any_of(facts.run.deaths(), [&](const Death& death) { return death.step() > step; }))
+    return "the model may be what ends nodes";
   if (survey.lost.size() > most_lost_nodes) return "too many are lost, or lack the logs since the last save";
   size_t each = 0;
   const std::vector<uint32_t> hosts = hosts_of(survey, nodes, facts.run.definition(), each);
