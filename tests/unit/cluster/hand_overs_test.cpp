@@ -179,6 +179,33 @@ TEST_F(Heirs, TwoNodesThatCannotDoWithoutOneHandItOver) {
   EXPECT_EQ(digests, 1);
 }
 
+TEST_F(Heirs, TheNodeThatSavesTheGlobalValuesHandsOverBetweenSavesThatNeverPause) {
+  RunDefinition definition = unbalanced(100'000);
+  definition.set_save_every(1);
+  begin(2, definition);
+  ASSERT_NE(&cluster->coordinator(), &cluster->machine(0)) << "the first node by name saves them";
+  add_spare();
+  start_draining({&cluster->machine(0)});
+  EXPECT_TRUE(cluster->world.run_until([&] { return draining == 0; }, 60s));
+  EXPECT_EQ(digests, 1);
+  EXPECT_EQ(epoch(), first_epoch);
+}
+
+TEST_F(Heirs, TheCoordinatorAndAnotherNodeAreDrainedTogetherWithNoRestore) {
+  begin(4, unbalanced(2000));
+  add_spare(), add_spare();
+  size_t restores = 0;
+  on_message = [&](const wire::Envelope& message) {
+    const wire::Begin& begin = message.begin();
+    restores += message.has_begin() && !begin.has_adoption() && !begin.has_inheritance() ? 1 : 0;
+  };
+  drain({cluster->followers()[0], &cluster->coordinator()});
+  cluster->expect_right_ending(*told);
+  EXPECT_EQ(restores, 0);
+  EXPECT_EQ(digests, 2);
+  EXPECT_THAT(told->rollbacks, IsEmpty());
+}
+
 TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
   for (const char* jump : jumps_of_both_recoveries) {
     SCOPED_TRACE(jump);
