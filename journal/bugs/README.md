@@ -704,3 +704,5 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [reclaim-never-asks-an-ipv6-address.md](reclaim-never-asks-an-ipv6-address.md) | `reclaim` never asked an IPv6 address with a letter in it |
 | [forget-deletes-under-paused-reader.md](forget-deletes-under-paused-reader.md) | `forget` did not wait for a paused reader after a rolling restart |
 | [restarted-node-turns-replays-off.md](restarted-node-turns-replays-off.md) | One restarted node turned replays off |
+| [heir-never-takes-over-between-saves.md](heir-never-takes-over-between-saves.md) | A drain never ended, since its heir never took over |
+| [coordinator-drained-with-another.md](coordinator-drained-with-another.md) | The coordinator, drained together with another node, made all restore |

@@ -45,6 +45,9 @@ std::vector<std::string> with_heir(std::vector<std::string> names, const std::st
 
 bool Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
                         const Names& newcomers, std::span<const std::string> spares) {
+  const bool has_changed = epoch.roster().topology()->first_step() > epoch.first_step();
+  if ((has_changed || !epoch.roster().hand_overs().all().empty()) && !epoch.can_be_adopted())
+    unsettled_until_ = services_.loop.now() + 2 * heartbeat_interval(membership_.members().size());
   if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return false;
   std::erase_if(leavers_, [&](const auto& entry) {
     return !leavers.contains(entry.first) && entry.second.way != Way::heir;
@@ -184,14 +187,23 @@ Departures::Way Departures::way_without_heir(const Member& member, const RunMeta
 
 /// The successor needs the time for a save at least. Another node's deadline might pass during the election.
 bool Departures::may_resign(const Member& coordinator, const Epoch& epoch) const {
+  const bool is_settled = services_.loop.now() >= unsettled_until_;
   const auto stands_in_way = [&](const std::string& name) {
     const Member& node = *membership_.find(name);
-    return !node.latest.is_adoptable() || (node.last_call && &node != &coordinator);
+    return (is_settled && !node.latest.is_adoptable()) || (node.last_call && &node != &coordinator);
   };
   const double steps = (epoch.can_be_adopted() ? 1 : 2) * (planned_steps(epoch) + steps_for_restore);
   return epoch.planner().goes_on() && membership_.others_can_lead() &&
          ends_in_time(coordinator, epoch, steps, time_to_pass_role) &&
          std::ranges::none_of(epoch.roster().names(), stands_in_way);
+}
+
+bool Departures::are_adoptable(const Epoch& epoch) const {
+  const auto is_adoptable = [this](const std::string& name) {
+    const Member* node = membership_.find(name);
+    return node != nullptr && node->latest.is_adoptable();
+  };
+  return epoch.can_be_adopted() && std::ranges::all_of(epoch.roster().names(), is_adoptable);
 }
 
 bool Departures::is_to_resign() const {

@@ -43,6 +43,8 @@ class Departures {
   /// Whether the node's region is to be saved now.
   bool needs_save(const Member& leaver, const Epoch& epoch) const;
   bool is_to_resign() const;
+  /// Whether a successor could adopt the steppers now, as the plans and all nodes tell.
+  bool are_adoptable(const Epoch& epoch) const;
 
  private:
   enum class Way : uint8_t { waiting, heir, glide, resign, save };
@@ -75,6 +77,8 @@ class Departures {
   Names reserved_;
   std::set<uint64_t> failed_sessions_;  ///< of heirs, which now join as others do
   bool holds_all_back_ = false;
+  Duration
+      unsettled_until_{};  ///< nodes may say that they cannot be adopted, only because others have changed
 };
 
 }  // namespace halo

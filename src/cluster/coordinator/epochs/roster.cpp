@@ -49,7 +49,15 @@ bool Roster::is_leaving(const std::string& name) const {
 }
 
 NodeIndex Roster::first_staying() const {
-  return *std::ranges::find_if(topology_->nodes(), [this](NodeIndex node) { return !going_.contains(node); });
+  // The heir that was chosen last is the likeliest to take over last.
+  const auto rank_of = [this](NodeIndex node) {
+    const auto is_for_it = [&](const HandOver& one) {
+      return one.heir.node == node && one.stage != HandOver::Stage::taking_over;
+    };
+    const std::vector<HandOver>& all = hand_overs_.all();
+    return std::pair(going_.contains(node), all.end() - std::ranges::find_if(all, is_for_it));
+  };
+  return std::ranges::min(topology_->nodes(), {}, rank_of);
 }
 
 std::vector<uint32_t> Roster::places_without_copies() const {

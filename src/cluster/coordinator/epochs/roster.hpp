@@ -43,6 +43,7 @@ class Roster {
   void set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
   const std::set<NodeIndex>& leaving() const { return leaving_; }
   bool is_leaving(const std::string& name) const;
+  /// A node that waits for its heir does not stay, even while the others cannot do without it.
   NodeIndex first_staying() const;
   /// Those of the leaving nodes, of both sorts. None if the other nodes are too few for the copies, as they
   /// may be on one machine.

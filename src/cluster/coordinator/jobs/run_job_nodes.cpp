@@ -113,7 +113,7 @@ bool RunJob::is_in_own_setup() const {
 
 bool RunJob::is_at_rest() const {
   const RunMetadata* run = registry_.active_run();
-  if (epoch()) return registry_.idle() && is_to_resign() && epoch()->can_be_adopted();
+  if (epoch()) return registry_.idle() && is_to_resign() && resizer_->departures().are_adoptable(*epoch());
   return registry_.idle() && (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }
 
