@@ -65,6 +65,16 @@ TYPED_TEST(NetworkContract, CarriesMessagesOfAnySizeInOrderBothWays) {
   EXPECT_TRUE(this->at_a.broken.empty() && this->at_b.broken.empty());
 }
 
+TYPED_TEST(NetworkContract, CarriesAMessageThatIsTooLongForOnePiece) {
+  Recorder heard(this->b, Lane::control);
+  std::vector<std::string> sent{std::string(max_message_bytes + 5, 'x'), "next"};
+  sent[0].replace(max_message_bytes - 2, 4, "seam");
+  for (const std::string& text : sent) this->a.send(this->b.address(), Lane::control, bytes_of(text));
+  ASSERT_TRUE(this->run_until([&] { return heard.texts.size() == sent.size(); }));
+  EXPECT_TRUE(heard.texts == sent);
+  EXPECT_TRUE(heard.broken.empty());
+}
+
 TYPED_TEST(NetworkContract, ManyCallingEachOtherAtOnceLoseNothing) {
   std::vector<Network*> nodes;
   std::deque<Recorder> recorders;
