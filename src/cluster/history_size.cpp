@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agents/chunk.hpp"
+#include "agents/exact_total.hpp"
 #include "base/error.hpp"
 #include "checkpoint/shard_format.hpp"
 
@@ -27,6 +28,12 @@ size_t row_bytes(const World& world) {
 
 uint64_t most_steps_between_saves(const World& world) {
   return std::max<uint64_t>(1, most_ledger_bytes / row_bytes(world));
+}
+
+uint64_t most_steps_unpacked(const World& world) {
+  constexpr size_t most_bytes = size_t{8} << 20, most_steps = 1024;
+  const size_t bytes = row_bytes(world) + world.observables.size() * sizeof(ExactTotal);
+  return std::clamp<uint64_t>(most_bytes / bytes, 2, most_steps);
 }
 
 void require_savable(const World& world) {

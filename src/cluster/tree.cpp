@@ -44,6 +44,11 @@ std::vector<NodeIndex> children_of(std::optional<NodeIndex> node, uint32_t nodes
   return children;
 }
 
+StepTotal unpack(const World& world, const wire::StepSum& sum) {
+  Reader in(view_of(sum.observations()));
+  return {sum, Observations::read(world, in), sum.ByteSizeLong()};
+}
+
 StepMerger::StepMerger(const World& world, uint64_t first_step, const std::vector<NodeIndex>& sources)
     : world_(world), first_step_(first_step) {
   change_sources(first_step, sources);
@@ -66,16 +71,14 @@ void StepMerger::add(NodeIndex source, StepTotal step) {
   if (const auto total = steps_.find(number); total != steps_.end()) {
     merge(total->second.sum, step.sum);
     total->second.observations.merge(step.observations);
+    total->second.packed_bytes = std::max(total->second.packed_bytes, step.packed_bytes);
   } else {
     steps_.emplace(number, std::move(step));
   }
 }
 
 void StepMerger::add(const wire::Report& report) {
-  for (const wire::StepSum& sum : report.steps()) {
-    Reader in(view_of(sum.observations()));
-    add(report.sender(), {sum, Observations::read(world_, in)});
-  }
+  for (const wire::StepSum& sum : report.steps()) add(report.sender(), unpack(world_, sum));
 }
 
 size_t StepMerger::complete_steps() const {

@@ -24,7 +24,11 @@ constexpr uint64_t window_steps = 20;
 struct StepTotal {
   wire::StepSum sum;
   Observations observations;
+  size_t packed_bytes = 0;  ///< of the largest part that has come in a report
 };
+
+/// Throws Corrupt.
+StepTotal unpack(const World& world, const wire::StepSum& sum);
 
 /// Adds up what several sources say of each step, and gives out the steps that all have accounted for.
 class StepMerger {

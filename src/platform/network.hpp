@@ -31,7 +31,7 @@ enum class Lane : uint8_t {
 
 constexpr size_t lane_count = 4;
 
-/// A longer message is refused by the receiver. Senders cut what may be longer.
+/// A longer message travels in pieces, at the cost of a copy on each side. Senders cut what is often longer.
 constexpr size_t max_message_bytes = size_t{64} << 20;
 
 /// More than the largest packet of any Ethernet. A faulty link may carry small packets and drop large ones,

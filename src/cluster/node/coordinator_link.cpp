@@ -69,6 +69,7 @@ void CoordinatorLink::receive(const wire::HeartbeatReply& heartbeat_reply) {
   tie_->roll_call = heartbeat_reply.roll_call();
   tie_->inventory = heartbeat_reply.inventory();
   tie_->metadata_files = heartbeat_reply.metadata_files();
+  tie_->agenda = heartbeat_reply.agenda();
   tie_->nodes = heartbeat_reply.nodes();
   tie_->padded = !heartbeat_reply.padding().empty();
   if (std::exchange(tie_->refusal, heartbeat_reply.refusal()) != heartbeat_reply.refusal() &&
@@ -179,6 +180,8 @@ void CoordinatorLink::beat() {
   heartbeat.set_damaged_messages(damaged.count);
   heartbeat.mutable_damage_from()->Assign(damaged.latest_senders.begin(), damaged.latest_senders.end());
   hooks_.describe(heartbeat);
+  if (heartbeat.has_held() && heartbeat.held().epoch() == tie_->agenda)
+    heartbeat.mutable_held()->clear_agenda();
   if (heartbeat.leaving()) model_copy_.leave();
   heartbeat.set_latest_epoch(std::max(heartbeat.latest_epoch(), latest_epoch_held_));
   wire::send(services_.network, tie_->coordinator, std::move(heartbeat));

@@ -57,6 +57,7 @@ class CoordinatorLink {
     uint64_t roll_call = 0;
     uint64_t inventory = 0;       ///< the version that the coordinator has
     uint64_t metadata_files = 0;  ///< the same for the list of metadata files
+    uint64_t agenda = 0;          ///< the epoch of the one that it has
     uint64_t housekeeping = 0;
     size_t nodes = 0;
     std::optional<Duration> heard;

@@ -30,6 +30,7 @@ void KeptAgenda::add(const wire::Plan& plan) {
     order.clear_load_reports();
     order.clear_globals();
     order.clear_heirs();
+    order.clear_reports_through();
   }
   if (plan.has_segment()) {
     fixed_.set_records_from(*saved_step() + 1);

@@ -100,7 +100,6 @@ class Participant {
   void survive(const wire::Begin& begin);
   void host_stand_in(const wire::Begin& begin);
   void drop_stand_in();
-  void report(StepReport report);
   void confirm_replay();
   void fail_replay(const std::string& text);
 
@@ -174,8 +173,8 @@ class Participant {
   Duration save_ordered_at_ = services_.loop.now();
   std::set<uint64_t> key_steps_;  ///< its first, and those saved: the ones that a recovery could begin from
   std::optional<uint64_t>
-      replayed_step_;  ///< from which a lost node was replayed, until a later one is stored
-  std::optional<std::vector<StepReport>> unconfirmed_;  ///< only at that node's heir, until it is confirmed
+      replayed_step_;            ///< from which a lost node was replayed, until a later one is stored
+  bool is_unconfirmed_ = false;  ///< this is that node's heir, and its peers have yet to confirm its steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
@@ -191,6 +190,7 @@ class Participant {
   StepperId id_ = 0;
   Role role_ = Role::node;
   TopologyPtr topology_;
+  uint64_t nodes_since_ = 0;  ///< the first step of those nodes; an adoption moves that of the topology
   std::map<StepperId, Address> addresses_;         ///< of all who have been in one
   std::vector<wire::Plan> early_plans_;            ///< from a parent in a tree that is not known yet
   std::vector<wire::Report> early_reports_;        ///< the same from an heir's children

@@ -53,6 +53,7 @@ void Participant::describe_held(wire::Heartbeat& heartbeat) const {
   if (topology_->parent_of(self_)) return;
   *held.mutable_agenda() = agenda_.encode();
   *held.mutable_agenda()->mutable_topology() = topology_->encode();
+  held.mutable_agenda()->mutable_topology()->set_first_step(nodes_since_);
 }
 
 /// A late Begin of a deposed coordinator may have given the node plans of which this one knows nothing.
@@ -95,7 +96,7 @@ void Participant::resume(const wire::Begin& begin) try {
   if (begin.adoption().has_replay()) host_stand_in(begin);
   stepper_->resume(epoch(), steppers(), frames_.sender());
   receive_frames();
-  report_sender_->restart(epoch(), topology_, coordinator_);
+  report_sender_->restart(epoch(), topology_, coordinator_, agenda_.saved_step());
 } catch (const Corrupt& error) {
   give_up(wire::FaultReport::PASSING, error.what());
 }

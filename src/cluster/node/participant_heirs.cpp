@@ -66,7 +66,7 @@ void Participant::tell_progress() {
 }
 
 void Participant::handed_over() {
-  if (unconfirmed_) return confirm_replay();
+  if (is_unconfirmed_) return confirm_replay();
   if (!is_heir()) {
     // Not before the loop has sent the frames that are waiting for it, since the router is closed next.
     return services_.loop.post(lifetime_.guard([this] { role_ = Role::handed_over; }));

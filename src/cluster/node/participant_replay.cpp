@@ -99,17 +99,16 @@ void Participant::drop_stand_in() {
   stand_in_.reset();
 }
 
-void Participant::report(StepReport report) {
-  if (unconfirmed_) return unconfirmed_->push_back(std::move(report));
-  if (report_sender_) report_sender_->add_step(std::move(report));
-}
-
 void Participant::confirm_replay() {
   services_.log("has replayed steps {} to {} of a lost node in {:.1f} s, and its neighbours confirm them",
                 first_step_ + 1, reached_step_.value_or(first_step_) + 1,
                 seconds_of(services_.loop.now() - began_));
-  std::vector<StepReport> reports = std::exchange(unconfirmed_, std::nullopt).value();
-  for (StepReport& one : reports) report(std::move(one));
+  is_unconfirmed_ = false;
+  try {
+    report_sender_->withhold(false);
+  } catch (const Corrupt& error) {
+    fail_replay(error.what());
+  }
 }
 
 /// Whatever it was, the rollback meets it again if it is the run's own fault.

@@ -75,6 +75,7 @@ void Participant::change_topology(TopologyPtr next) {
   }
   note_take_overs(*next);
   topology_ = std::move(next);
+  nodes_since_ = topology_->first_step();
   peers_.set_members(*topology_->replicas());
   if (report_sender_) return report_sender_->change_tree(topology_);
   if (role_ == Role::named_heir) begin_reports();
@@ -94,6 +95,7 @@ void Participant::begin_reports() {
   report_sender_.emplace(services_, model_->world,
                          ReportSender::Place{epoch(), first_step, self_, topology_, coordinator_,
                                              memory_budget(options_.memory_limit_bytes)});
+  report_sender_->withhold(is_unconfirmed_);
 }
 
 std::shared_ptr<const Layout> Participant::parse_next_layout(const std::string& bytes) const {

@@ -10,12 +10,6 @@ namespace {
 
 /// The weight of the latest step in a node's recent times.
 constexpr double recent_weight = 0.1;
-/// Past this the oldest sums are dropped. All must fit in one message.
-constexpr size_t most_kept_bytes = size_t{16} << 20;
-
-size_t bytes_to_keep(const wire::StepSum& sum) {
-  return sizeof(sum) + sizeof(StepSplit) + sum.observations().size();
-}
 
 void write_observations(const Observations& observations, wire::StepSum& sum) {
   Bytes bytes;
@@ -95,33 +89,65 @@ void ReportSender::add_step(StepReport report) {
   own_.set_agents(report.agents);
   own_.set_memory_bytes(report.memory_bytes);
   keep(total);
-  if (is_held_) return;
+  if (report.step != unmerged_step_ || !may_merge(report.step)) return;
+  ++unmerged_step_;
   merger_->add(id_, std::move(total));
   send_soon();
 }
 
-void ReportSender::keep(const StepTotal& total) {
-  write_observations(total.observations, kept_sums_.emplace_back(total.sum));
-  kept_bytes_ += bytes_to_keep(kept_sums_.back());
-  while (kept_bytes_ > most_kept_bytes) forget_before(kept_sums_.front().step() + 1);
+void ReportSender::keep(StepTotal& total) {
+  write_observations(total.observations, total.sum);
+  kept_sums_.push_back(total.sum.SerializeAsString());
 }
 
-void ReportSender::forget_before(uint64_t step) {
-  for (; !kept_sums_.empty() && kept_sums_.front().step() < step; kept_sums_.pop_front())
-    kept_bytes_ -= bytes_to_keep(kept_sums_.front());
+bool ReportSender::may_merge(uint64_t step) const {
+  return !is_held_ && !withholds_ && step <= reports_through_.value_or(step);
 }
 
-void ReportSender::keep_globals(uint64_t step, const std::string& globals) {
-  const auto sum = std::ranges::lower_bound(kept_sums_, step, {}, &wire::StepSum::step);
-  if (sum != kept_sums_.end() && sum->step() == step) sum->set_globals(globals);
+void ReportSender::merge_kept_steps() {
+  const uint64_t first = unmerged_step_;
+  for (; unmerged_step_ < first_kept_step_ + kept_sums_.size() && may_merge(unmerged_step_);
+       ++unmerged_step_) {
+    wire::StepSum sum;
+    if (!sum.ParseFromString(kept_sums_[unmerged_step_ - first_kept_step_]))
+      throw Corrupt("a kept report was damaged in memory");
+    const auto globals = kept_globals_.find(unmerged_step_);
+    if (globals != kept_globals_.end()) sum.set_globals(globals->second);
+    merger_->add(id_, unpack(world_, sum));
+  }
+  if (unmerged_step_ != first) send_soon();
 }
+
+void ReportSender::follow(const wire::Plan& plan) {
+  through_step_ = plan.through_step();
+  reports_through_ = plan.has_reports_through() ? std::optional(plan.reports_through()) : std::nullopt;
+  // While a saved step is being recomputed, the announced step lies ahead.
+  for (; first_kept_step_ < std::min(plan.announced_step(), unmerged_step_); ++first_kept_step_)
+    kept_sums_.pop_front();
+  if (!plan.snapshots().empty()) {
+    std::erase_if(kept_globals_, [&](const auto& saved) {
+      return saved.first != plan.announced_step() && saved.first != plan.stored_step();
+    });
+  }
+  merge_kept_steps();
+}
+
+void ReportSender::withhold(bool withholds) {
+  withholds_ = withholds;
+  merge_kept_steps();
+}
+
+void ReportSender::keep_globals(uint64_t step, const std::string& globals) { kept_globals_[step] = globals; }
 
 std::optional<uint64_t> ReportSender::first_kept_step() const {
-  return kept_sums_.empty() ? std::nullopt : std::optional(kept_sums_.front().step());
+  return kept_sums_.empty() ? std::nullopt : std::optional(first_kept_step_);
 }
 
-void ReportSender::restart(uint64_t epoch, TopologyPtr topology, Address coordinator) {
-  next_step_ = topology->first_step();
+void ReportSender::restart(uint64_t epoch, TopologyPtr topology, Address coordinator,
+                           std::optional<uint64_t> saved_step) {
+  if (topology->first_step() < first_kept_step_)
+    throw Corrupt("an epoch opens before the steps that are kept");
+  unmerged_step_ = next_step_ = topology->first_step();
   merger_.emplace(world_, next_step_, sources_in(*topology));
   place_.epoch = epoch;
   place_.topology = std::move(topology);
@@ -131,13 +157,10 @@ void ReportSender::restart(uint64_t epoch, TopologyPtr topology, Address coordin
   batch_.Clear();
   is_held_ = false;
 
-  wire::Report own;
-  own.set_sender(id_);
-  for (const wire::StepSum& sum : kept_sums_) {
-    if (sum.step() >= next_step_) *own.add_steps() = sum;
-  }
-  merger_->add(own);
-  if (last_part_ && last_part_->first > next_step_) *batch_.add_parts() = last_part_->second;
+  // The epoch knows of no save but the last that was ordered.
+  if (last_part_ && last_part_->first == saved_step && saved_step > next_step_)
+    *batch_.add_parts() = last_part_->second;
+  merge_kept_steps();
   send();
 }
 
@@ -208,12 +231,14 @@ void ReportSender::relay(const wire::Report& report) {
   report.begun_steps().empty() ? send_soon() : send();
 }
 
-void ReportSender::describe(NodeStatus& status) const { status.MergeFrom(own_); }
+void ReportSender::describe(NodeStatus& status) const {
+  withholds_ ? status.set_step(place_.first_step) : status.MergeFrom(own_);
+}
 
 void ReportSender::send_soon() {
   const uint64_t steps = merger_->complete_steps();
   if (steps == 0 && batch_.load_reports().empty() && batch_.parts().empty()) return;
-  const bool past_half_way = steps > 0 && next_step_ + 2 * steps > through_step_;
+  const bool past_half_way = steps > 0 && (reports_through_ || next_step_ + 2 * steps > through_step_);
   const Duration wait = next_batch_ - services_.loop.now();
   if (past_half_way || wait <= Duration::zero()) return send();
   if (std::exchange(timer_set_, true)) return;

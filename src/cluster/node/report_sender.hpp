@@ -1,5 +1,5 @@
 // Sends what a node and those below it have to report up the tree, in batches. It keeps the node's own
-// reports since the last announced step, for an epoch that adopts its stepper.
+// reports since the last announced step, for an epoch that adopts its stepper (cluster/history_size.hpp).
 #pragma once
 
 #include <deque>
@@ -25,8 +25,11 @@ class ReportSender {
   /// `world` must outlive this.
   ReportSender(const Services& services, const World& world, Place place);
 
-  /// Batches end early enough that the next plan comes before this step is reached.
-  void expect(uint64_t through_step) { through_step_ = through_step; }
+  /// Batches end early enough that the next plan comes before the last step of this one is reached. Throws
+  /// Corrupt.
+  void follow(const wire::Plan& plan);
+  /// While the node's own steps are withheld, they are only kept. Throws Corrupt.
+  void withhold(bool withholds);
 
   /// Takes the next topology, which need not have this node. Throws Corrupt.
   void change_tree(TopologyPtr next);
@@ -41,8 +44,6 @@ class ReportSender {
   /// Takes a child's report. Throws Corrupt.
   void relay(const wire::Report& report);
 
-  /// Reports of earlier steps are no longer kept.
-  void forget_before(uint64_t step);
   /// Those of the saved `step`, with which an epoch that opens there must be told them.
   void keep_globals(uint64_t step, const std::string& globals);
   std::optional<uint64_t> first_kept_step() const;
@@ -50,9 +51,9 @@ class ReportSender {
   uint64_t reported_save() const { return reported_save_; }
   /// It sends nothing until `restart`.
   void hold() { is_held_ = true; }
-  /// Reports all steps from the topology's first once more, and the node's part of any later save. Throws
-  /// Corrupt.
-  void restart(uint64_t epoch, TopologyPtr topology, Address coordinator);
+  /// Reports all steps from the topology's first once more, and the node's part of `saved_step` if that is
+  /// later. Throws Corrupt.
+  void restart(uint64_t epoch, TopologyPtr topology, Address coordinator, std::optional<uint64_t> saved_step);
 
   /// Fills in the node's own figures, as of its last step.
   void describe(NodeStatus& status) const;
@@ -61,7 +62,9 @@ class ReportSender {
   bool is_in(const Topology& tree) const { return tree.has(place_.self, id_); }
   std::vector<StepperId> sources_in(const Topology& tree) const;
   wire::StepSum sum_of(const StepReport& report);
-  void keep(const StepTotal& total);
+  void keep(StepTotal& total);
+  bool may_merge(uint64_t step) const;
+  void merge_kept_steps();
   void send_soon();
   void send();
   void send_up(const Topology& tree, wire::Report report);
@@ -80,9 +83,12 @@ class ReportSender {
   Duration next_batch_{};
   bool timer_set_ = false;
 
-  bool is_held_ = false;
-  std::deque<wire::StepSum> kept_sums_;  ///< of consecutive steps
-  size_t kept_bytes_ = 0;
+  bool is_held_ = false, withholds_ = false;
+  std::optional<uint64_t> reports_through_;  ///< see wire::Plan
+  std::deque<std::string> kept_sums_;        ///< serialised, of consecutive steps
+  uint64_t first_kept_step_ = next_step_;
+  uint64_t unmerged_step_ = next_step_;           ///< the first of the node's own
+  std::map<uint64_t, std::string> kept_globals_;  ///< of the saves at which an epoch could open
   std::optional<std::pair<uint64_t, wire::Report::SavePart>> last_part_;  ///< with its step
   uint64_t reported_save_ = 0;
 

@@ -8,8 +8,8 @@ namespace halo {
 namespace {
 
 constexpr std::string_view magic = "halo";
-constexpr uint32_t goodbye = 0x600d'b1e0;
-static_assert(goodbye > max_message_bytes);
+constexpr uint32_t goodbye = 0x600d'b1e0, piece = 0x70be'c047;
+static_assert(std::min(goodbye, piece) > max_message_bytes);
 
 }  // namespace
 
@@ -47,11 +47,17 @@ Greeting decode_greeting(ByteView bytes) {
 }
 
 void SendQueue::push(Bytes message, Lane lane) {
-  HALO_CHECK(message.size() <= max_message_bytes);
-  const auto length = static_cast<uint32_t>(message.size());
-  if (has_checksums(lane)) put(message, checksum(message));
-  bytes_ += sizeof(Item::length) + message.size();
-  items_.push_back({length, std::move(message)});
+  ByteView rest = message;
+  for (; rest.size() > max_message_bytes; rest = rest.subspan(max_message_bytes))
+    push_item(piece, Bytes(rest.first(max_message_bytes)), lane);
+  const auto length = static_cast<uint32_t>(rest.size());
+  push_item(length, length == message.size() ? std::move(message) : Bytes(rest), lane);
+}
+
+void SendQueue::push_item(uint32_t length, Bytes bytes, Lane lane) {
+  if (has_checksums(lane)) put(bytes, checksum(bytes));
+  bytes_ += sizeof(Item::length) + bytes.size();
+  items_.push_back({length, std::move(bytes)});
 }
 
 void SendQueue::push_goodbye() {
@@ -96,13 +102,18 @@ std::vector<Bytes> Reassembler::filled(size_t count) {
   while (true) {
     if (message_) {
       if (message_filled_ < message_->size()) break;
-      whole.push_back(take_message());
+      Bytes message = take_message();
+      const bool is_long = is_piece_ || !pieces_.empty();
+      if (is_long) pieces_.append(message);
+      if (!is_piece_) whole.push_back(is_long ? std::exchange(pieces_, {}) : std::move(message));
     }
     if (staged.left() < sizeof(uint32_t)) break;
     size_t length = staged.get<uint32_t>();
     if (has_heard_goodbye_) throw Corrupt("it sent a message after its goodbye");
     has_heard_goodbye_ = length == goodbye && lane_ == Lane::halo;
     if (has_heard_goodbye_) continue;
+    is_piece_ = length == piece;
+    if (is_piece_) length = max_message_bytes;
     if (length > max_message_bytes) throw Corrupt("it announced a message that is too long");
     if (has_checksums(lane_)) length += sizeof(uint64_t);
     message_filled_ = std::min(length, staged.left());

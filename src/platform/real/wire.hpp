@@ -1,5 +1,7 @@
 // What travels on a connection, with no I/O: one greeting each way, then messages, each after its length.
 // On some lanes a message is followed by its checksum, which the length does not count.
+// A message of over max_message_bytes is cut into pieces of that size, which have a mark for their length,
+// and a rest that goes as any message does. So a damaged length makes nobody allocate more than that.
 // A *goodbye* is a length that no message has. Its sender will write nothing more on this connection.
 #pragma once
 
@@ -34,7 +36,7 @@ Greeting decode_greeting(ByteView bytes);
 /// TLS cannot see damage that is done before it, as by bad memory. The other lanes' messages have their own.
 constexpr bool has_checksums(Lane lane) { return lane == Lane::control || lane == Lane::keeper; }
 
-/// Messages waiting to be written. Those without a checksum are never copied.
+/// Messages waiting to be written. Those without a checksum are never copied, unless they are cut.
 class SendQueue {
  public:
   void push(Bytes message, Lane lane);
@@ -50,6 +52,8 @@ class SendQueue {
     uint32_t length;
     Bytes message;
   };
+  void push_item(uint32_t length, Bytes bytes, Lane lane);
+
   std::deque<Item> items_;
   size_t bytes_ = 0;
   size_t front_taken_ = 0;
@@ -73,6 +77,8 @@ class Reassembler {
   Lane lane_;
   std::optional<Bytes> message_;  ///< with its checksum
   size_t message_filled_ = 0;
+  bool is_piece_ = false;
+  Bytes pieces_;  ///< that have come of a long message
   bool has_heard_goodbye_ = false;
   std::array<std::byte, 4096> staging_;
   size_t staged_ = 0;  ///< between calls, only part of a length

@@ -43,7 +43,6 @@ void SimNetwork::listen(Lane lane, Listener listener) {
 }
 
 void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
-  HALO_CHECK(message.size() <= max_message_bytes);
   SimWorld& world = process_.world();
   if (process_.alive() && world.on_send) world.on_send(process_.machine(), to, lane, message);
   if (!process_.alive()) return;

@@ -80,8 +80,14 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
   if (launch.next_layout) balance_control_.change({first_step_ + 1, 1, launch.next_layout});
   if (const Adoption* adoption = launch.adoption.get()) {
     plans_ = adoption->plans;
+    adopted_step_ = adoption->agenda().through_step();
+    reports_through_ = first_step_;
     roster_.hand_overs().number_from(adoption->next_heir);
     balance_control_.take_over(adoption->agenda());
+    // The pages of a checkpoint have counted the agenda up to there.
+    for (const auto& moment : adoption->agenda().moments()) {
+      if (moment.step() >= first_step_) ledger_.add_kept_bytes(weight_of_agenda * moment.ByteSizeLong());
+    }
     feedback_.take_over(adoption->agenda(), launch.source && launch.source->id.epoch != 0);
   }
   vacate(launch.draining);
@@ -154,6 +160,7 @@ void Epoch::enter(const StepTotal& step) {
   const Duration now = last_progress_ = last_step_time_ = services_.loop.now();
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
   saves_.note(sum, now);
+  saves_.note_kept_bytes(sum.step(), ledger_.pages().kept_bytes);
   planner_.reach(sum, now, balance_control_.is_pressed());
   if (planner_.rests_at(sum.step())) rest();
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
@@ -260,8 +267,9 @@ void Epoch::expect_newcomers(bool any, bool await_save) {
   balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.tried_step()));
 }
 
+/// A node that leaves the tree would never be told to report the rest of its steps.
 bool Epoch::can_change_nodes() const {
-  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier();
+  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier() && !reports_through_;
 }
 
 bool Epoch::can_be_adopted() const {
@@ -361,6 +369,15 @@ std::vector<std::string> Epoch::take_departed() {
   return names;
 }
 
+/// Adopted nodes report their earlier steps a few at a time. Returns whether they may now report more.
+bool Epoch::allow_reports() {
+  if (!reports_through_) return false;
+  const uint64_t steps = most_steps_unpacked(model_->world), step = reached_step().value_or(first_step_);
+  if (step + steps / 2 < *reports_through_) return false;
+  reports_through_ = step + steps < adopted_step_ ? std::optional(step + steps) : std::nullopt;
+  return true;
+}
+
 /// Returns whether there is any that the nodes must hear at once.
 bool Epoch::add_news(wire::Plan& plan) {
   const uint64_t from_step = planner_.planned_step();
@@ -372,7 +389,7 @@ bool Epoch::add_news(wire::Plan& plan) {
                           std::max(window.step_seconds(), clock_seconds));
   if (!plan.snapshots().empty() && roster_.heirs_await_save())
     roster_.hand_overs().use_save(plan, common_begin(), *roster_.topology(), balance_control_.path());
-  return has_steps || !plan.layouts().empty() || roster_.hand_overs().has_news();
+  return allow_reports() || has_steps || !plan.layouts().empty() || roster_.hand_overs().has_news();
 }
 
 void Epoch::extend() {
@@ -390,6 +407,10 @@ void Epoch::stamp(wire::Plan& plan) {
   plan.set_serial(plans_++);
   plan.set_stored_step(saves_.stored_step());
   plan.set_announced_step(saves_.announced_step());
+  if (reports_through_) plan.set_reports_through(*reports_through_);
+  if (planner_.planned_step() <= saves_.announced_step()) return;
+  for (const auto& moment : plan.moments()) ledger_.add_kept_bytes(weight_of_agenda * moment.ByteSizeLong());
+  for (const auto& change : plan.layouts()) ledger_.add_kept_bytes(weight_of_agenda * change.ByteSizeLong());
 }
 
 void Epoch::send_down(wire::Plan plan, const Topology& tree, const Topology* next) {

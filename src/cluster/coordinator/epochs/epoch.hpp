@@ -111,6 +111,7 @@ class Epoch {
   void add_to_map(const wire::Report::LoadReport& part);
   void check_memory(const wire::StepSum& sum);
   bool can_change_nodes() const;
+  bool allow_reports();
   bool add_news(wire::Plan& plan);
   void extend();
   void stamp(wire::Plan& plan);
@@ -131,7 +132,9 @@ class Epoch {
   StepMerger merger_;
   Ledger ledger_;
 
-  uint64_t plans_ = 0;  ///< that have been sent
+  uint64_t plans_ = 0;                       ///< that have been sent
+  uint64_t adopted_step_ = 0;                ///< through which earlier epochs had planned
+  std::optional<uint64_t> reports_through_;  ///< see wire::Plan
   double memory_bytes_ = 0;
   Duration last_progress_;
   Duration last_step_time_ = last_progress_;

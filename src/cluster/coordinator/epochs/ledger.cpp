@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/costs.hpp"
+#include "cluster/history_size.hpp"
 
 namespace halo {
 
@@ -22,6 +23,7 @@ std::optional<std::string> Ledger::enter(const StepTotal& step) {
   if (sum.step() > opening_.announced_step) {
     add_row(step);
     add_costs_of(sum);
+    add_kept_bytes(step.packed_bytes + bytes_beside_kept_report);
   }
   return std::nullopt;
 }

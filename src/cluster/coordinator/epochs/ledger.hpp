@@ -15,6 +15,7 @@ namespace halo {
 struct Pages {
   SavedStep told;  ///< only its observables and its ledger
   CostSums costs;
+  uint64_t kept_bytes = 0;  ///< about what a node keeps of those steps: see cluster/history_size.hpp
 };
 
 class Ledger {
@@ -37,6 +38,7 @@ class Ledger {
 
   uint64_t agents() const { return agents_; }
   CostSums& costs() { return pages_.costs; }
+  void add_kept_bytes(uint64_t bytes) { pages_.kept_bytes += bytes; }
   const Pages& pages() const { return pages_; }
   Pages tear_off() { return std::exchange(pages_, {}); }
 

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/epochs/save_tracker.hpp"
 
+#include "cluster/history_size.hpp"
+
 namespace halo {
 namespace {
 
@@ -129,6 +131,7 @@ void SaveTracker::look_at_disks(const Membership& membership, double memory_byte
 }
 
 uint64_t SaveTracker::next_named_after(uint64_t step) const {
+  if (nodes_keep_too_much_) return step + 1;
   // The ledger's rows between two announced steps go into one blob, which a long interval would outgrow.
   const uint64_t full_step = std::max(step + 1, torn_off_step_ + most_steps_between_);
   return std::min(schedule_.next_after(step), full_step);
@@ -186,7 +189,10 @@ void SaveTracker::expect(const wire::Plan& order, uint64_t epoch) {
     save_->state.ownership.add_nodes(name);
     save_->state.ownership.add_memory_bytes(0);
   }
-  if (!order.is_checkpoint()) torn_off_step_ = std::max(torn_off_step_, step);
+  if (!order.is_checkpoint()) {
+    torn_off_step_ = std::max(torn_off_step_, step);
+    nodes_keep_too_much_ = false;
+  }
   if (!order.has_segment()) return;
   save_->state.recorded = Manifest{wire::decode(order.segment())};
   repeatable_from_ = save_->state.recorded_from = order.recorded_from();
@@ -198,6 +204,10 @@ void SaveTracker::note(const wire::StepSum& sum, Duration now) {
   cost_.note(sum);
   logs_are_half_full_ = sum.logs_are_half_full();
   schedule_.reached(now, cost_.forecast_seconds());
+}
+
+void SaveTracker::note_kept_bytes(uint64_t step, uint64_t bytes) {
+  nodes_keep_too_much_ = bytes >= kept_bytes_for_a_save && torn_off_step_ < step;
 }
 
 void SaveTracker::reach(Duration now, Ledger& ledger, const Layout& layout, bool ends_run) {

@@ -94,6 +94,8 @@ class SaveTracker {
             bool is_last = false);
   /// Takes every step's sum in turn.
   void note(const wire::StepSum& sum, Duration now);
+  /// The nodes have come to `step`, and keep so much since the last announced one.
+  void note_kept_bytes(uint64_t step, uint64_t bytes);
   /// All nodes have reached the save's step, in that layout. An announced step takes the ledger's rows away.
   void reach(Duration now, Ledger& ledger, const Layout& layout, bool ends_run);
   /// Returns whether it was the last. Throws Corrupt.
@@ -126,6 +128,7 @@ class SaveTracker {
   std::optional<Save> save_;
   uint64_t stored_step_, tried_step_, announced_step_;
   bool logs_are_half_full_ = false;
+  bool nodes_keep_too_much_ = false;  ///< and no announced save is planned
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made
 
   ReplicasPtr replicas_;            ///< those of the roster, with the latest news of their disks

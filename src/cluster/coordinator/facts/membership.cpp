@@ -179,6 +179,9 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   const double idle_seconds = heartbeat.seconds_since_step();
   if (idle_seconds >= 0 && idle_seconds < 1e9)
     member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
+  const wire::Held &held = heartbeat.held(), &known = member.latest.held();
+  if (known.has_agenda() && !held.has_agenda() && held.epoch() == known.epoch())
+    heartbeat.mutable_held()->set_allocated_agenda(member.latest.mutable_held()->release_agenda());
   member.latest = std::move(heartbeat);
   if (member.has_notice()) set_deadline(member.name(), member.latest.seconds_left());
   member.link_broken = false;
@@ -496,6 +499,7 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   if (!member) return heartbeat_reply;
   heartbeat_reply.set_inventory(member->inventory.version());
   heartbeat_reply.set_metadata_files(member->metadata_files.version());
+  if (member->latest.held().has_agenda()) heartbeat_reply.set_agenda(member->latest.held().epoch());
   heartbeat_reply.set_leave(member->leaving);
   if (member->awaits_folder_id()) heartbeat_reply.set_folder_id(member->issued_folder_id);
   heartbeat_reply.set_may_end(member->may_end);
