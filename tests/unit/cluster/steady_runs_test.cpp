@@ -1,16 +1,17 @@
 // Long runs, which faults that are far apart may not set back, nor fail.
 #include "both_recoveries.hpp"
 #include "checkpoint/server/intake.hpp"
+#include "cluster/wire.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
 namespace {
 
 /// It announces no step in the time of a test.
-const Transcript& begin_long_run(SmallCluster& cluster) {
+const Transcript& begin_long_run(SmallCluster& cluster, const std::string& agents = "60") {
   cluster.world.conditions().compute = {100ms, 300ms};
   RunDefinition definition = gossips(100'000);
-  (*definition.mutable_settings())["agents"] = "60";
+  (*definition.mutable_settings())["agents"] = agents;
   definition.set_save_every(50'000);
   EXPECT_FALSE(cluster.submit(definition).refusal);
   const Transcript& told = cluster.watch();
@@ -96,13 +97,90 @@ TEST(DroppedCheckpoints, LeaveNoFilesAndSpareTheLastThatWasStored) {
   EXPECT_LT(*steps.begin(), reached);
 }
 
-TEST(DroppedCheckpoints, DoNotKeepANewcomerOut) {
+/// The last machine has just come, at about that step. It crashes as soon as it has agents.
+void expect_joiner_to_cost_no_earlier_step(SmallCluster& cluster, const Transcript& told, uint64_t came_at) {
+  for (int seconds = 0; cluster.status().nodes(3).agents() == 0; ++seconds) {
+    ASSERT_LT(seconds, 900) << "it never joins";
+    cluster.world.run_for(1s);
+  }
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  cluster.machine(3).crash();
+  cluster.await([&] { return !told.rollbacks.empty(); });
+  while (cluster.status().runs(0).step() == 0) cluster.world.run_for(100ms);
+  EXPECT_GE(cluster.status().runs(0).step(), came_at);
+}
+
+TEST(DroppedCheckpoints, AreTriedAgainForANewcomerWhichThenCostsNoEarlierStep) {
   SmallCluster cluster(3);
   const Transcript& told = begin_long_run(cluster);
-  fail_saves(cluster, [](const SaveId& save) { return save.step != 0; });
+  const uint64_t came_at = told.progress;
+  std::set<uint64_t> failed;
+  fail_saves(cluster, [&](const SaveId& save) { return save.step != 0 && (failed.insert(save.step), true); });
+  cluster.add_node();
+  cluster.world.run_for(3min);
+  EXPECT_THAT(failed, testing::SizeIs(testing::AllOf(testing::Ge(2), testing::Le(12))));
+  fail_saves(cluster, [](const SaveId&) { return false; });
+  cluster.world.run_for(90s);
+  EXPECT_GT(cluster.status().nodes(3).agents(), 0);
+  expect_joiner_to_cost_no_earlier_step(cluster, told, came_at);
+}
+
+TEST(DroppedCheckpoints, DoNotKeepOutANewcomerWhoseDiskIsNeeded) {
+  SmallCluster cluster(3);
+  const Transcript& told = begin_long_run(cluster);
+  for (size_t node = 0; node < 3; ++node)
+    cluster.machine(node).drive().capacity_bytes = CheckpointSettings().reserve_bytes / 2;
   cluster.add_node();
   cluster.world.run_for(3min);
   EXPECT_GT(cluster.status().nodes(3).agents(), 0);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+}
+
+TEST(SlowCheckpoints, AreAwaitedByANewcomerWhichThenCostsNoEarlierStep) {
+  SmallCluster cluster(3, {.checkpoint_store = {.slice_bytes = 4096}});
+  const Transcript& told = begin_long_run(cluster, "6000");
+  const uint64_t came_at = told.progress;
+  // Each write takes seconds, and the checkpoint has dozens of them.
+  cluster.world.conditions().disk = {2s, 2500ms};
+  cluster.add_node();
+  cluster.world.run_for(20s);
+  expect_joiner_to_cost_no_earlier_step(cluster, told, came_at);
+}
+
+TEST(TightDisks, GetAnAnnouncedStepForANewcomerAndNoCheckpoint) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(120);
+  (*definition.mutable_settings())["agents"] = "3000";
+  definition.set_save_every(40);
+  const Transcript& told = cluster.run_until_saved(definition, 40);
+  cluster.world.conditions().compute = {100ms, 200ms};
+  uint64_t share = 0;
+  for (size_t node = 0; node < 3; ++node) share += cluster.machine(node).drive().used_bytes() / 3;
+  for (size_t node = 0; node < 3; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() + share * 7 / 4;
+  }
+  cluster.world.run_for(2s);
+  size_t checkpoints = 0;
+  cluster.world.on_send = [&](sim::Machine&, const Address&, Lane lane, ByteView message) {
+    if (lane == Lane::control && wire::open(message).plan().is_checkpoint()) ++checkpoints;
+  };
+  cluster.add_node().drive().capacity_bytes = cluster.machine(0).drive().capacity_bytes;
+  cluster.await([&] { return told.progress > 110; });
+  EXPECT_GT(cluster.status().nodes(3).agents(), 0);
+  cluster.expect_right_ending(told);
+  EXPECT_EQ(checkpoints, 0);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+}
+
+TEST(FarApartFaults, OneThatRepeatsNoStepStartsCheckpoints) {
+  SmallCluster cluster(3);
+  const Transcript& told = begin_long_run(cluster);
+  cluster.followers()[0]->process().network().reset_connections_to_others(1);
+  cluster.world.run_for(30s);
+  const uint64_t reached = told.progress;
+  cluster.world.run_for(1min);
+  EXPECT_GT(latest_stored_step(cluster), reached);
   EXPECT_THAT(told.rollbacks, testing::IsEmpty());
 }
 
