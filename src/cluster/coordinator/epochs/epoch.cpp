@@ -261,10 +261,9 @@ bool Epoch::set_last_step(uint64_t step) {
   return true;
 }
 
-void Epoch::expect_newcomers(bool any, bool await_save) {
+void Epoch::expect_newcomers(bool any) {
   any ? roster_.expect_newcomers(planner_.planned_step() + 1) : roster_.expect_no_newcomers();
-  if (any && !await_save) roster_.let_newcomers_skip_save();
-  balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.tried_step()));
+  balance_control_.freeze(any && !saves_.keeps_newcomers_waiting());
 }
 
 /// A node that leaves the tree would never be told to report the rest of its steps.
@@ -279,8 +278,7 @@ bool Epoch::can_be_adopted() const {
 
 /// A newcomer is told only one layout, so no cut may be on its way.
 bool Epoch::can_add_nodes() const {
-  return can_change_nodes() && roster_.expects_newcomers() &&
-         !roster_.newcomers_await_save(saves_.tried_step()) &&
+  return can_change_nodes() && roster_.expects_newcomers() && !saves_.keeps_newcomers_waiting() &&
          balance_control_.last_step() <= planner_.planned_step();
 }
 

@@ -71,7 +71,7 @@ class Epoch {
 
   // Nodes join and leave by the rest. See resizer.hpp.
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
-  void expect_newcomers(bool any, bool await_save = true);
+  void expect_newcomers(bool any);
   bool can_add_nodes() const;
   /// These nodes are to give up their space, and no others. Later saves put no copy on them, nor on those
   /// that are to go `with_space`.

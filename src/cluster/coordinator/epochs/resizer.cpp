@@ -6,7 +6,6 @@ namespace halo {
 namespace {
 
 constexpr Duration worker_set_period = 1s;
-constexpr Duration least_wait_of_newcomers = 30s;
 
 }  // namespace
 
@@ -85,26 +84,10 @@ void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   next_look_ = {};
 }
 
-/// That save guards the work that was done before the newcomers came. Where it takes minutes, as with many
-/// recorded rows, they would idle for far longer than that work took. One that keeps failing always
-/// waits.
-bool Resizer::is_save_worth_waiting_for(const std::vector<std::string>& ready, const Epoch& epoch) {
-  const Duration now = services_.loop.now();
-  if (std::exchange(tried_step_, epoch.saves().tried_step()) != epoch.saves().tried_step()) tried_at_ = now;
-  if (!epoch.roster().expects_newcomers()) expected_at_ = now;
-  const auto is_suspect = [&](const auto& name) {
-    return membership_.suspects().has_had_term({Suspect::node, name});
-  };
-  return now - std::max(expected_at_, tried_at_) <
-             std::max(least_wait_of_newcomers, expected_at_ - tried_at_) ||
-         std::ranges::any_of(ready, is_suspect);
-}
-
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   const std::vector<std::string> ready = ready_newcomers(run);
   // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
-  epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()),
-                         is_save_worth_waiting_for(ready, epoch));
+  epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;
 
   std::vector<std::string> names = epoch.roster().names();

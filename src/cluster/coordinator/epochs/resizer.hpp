@@ -1,9 +1,8 @@
 // Brings a running epoch's nodes into line with the worker set that a new epoch would have.
 //
-//   To join    The node loads the model. If the run names its save interval, the epoch stores an unannounced
-//              checkpoint beside its steps, so that a newcomer that fails costs no earlier work. The node
-//              waits for that, within a limit, and then enters the tree with no space, and is given some
-//              (balance/resize.hpp).
+//   To join    The node loads the model. The epoch stores a state beside its steps (save_tracker.hpp), so
+//              that a newcomer that fails costs no earlier work. The node waits for that, and then enters the
+//              tree with no space, and is given some (balance/resize.hpp).
 //   To leave   Its space goes to the others, or to an heir (departures.hpp). It is then taken out of
 //              the tree, and of the replicas for new saves. It counts as one of the epoch's nodes until
 //              nothing under way can pass through it.
@@ -30,7 +29,6 @@ class Resizer {
  private:
   std::vector<std::string> ready_newcomers(const RunMetadata& run) const;
   void look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
-  bool is_save_worth_waiting_for(const std::vector<std::string>& ready, const Epoch& epoch);
   bool admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   void review_departures(const RunMetadata& run, Epoch& epoch);
   void hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
@@ -44,11 +42,9 @@ class Resizer {
 
   Duration next_look_{};
   uint64_t membership_version_ = 0;
-  Sessions newcomers_;                   ///< of the worker set, as it was last seen
-  std::set<std::string> leavers_;        ///< the roster's nodes that it lacked
-  bool are_enough_ = true;               ///< the roster's others
-  std::optional<uint64_t> tried_step_;   ///< of the last save that has ended, or the epoch's first
-  Duration tried_at_{}, expected_at_{};  ///< the second is when the newcomers began to wait
+  Sessions newcomers_;             ///< of the worker set, as it was last seen
+  std::set<std::string> leavers_;  ///< the roster's nodes that it lacked
+  bool are_enough_ = true;         ///< the roster's others
   Departures departures_{services_, membership_};
 };
 

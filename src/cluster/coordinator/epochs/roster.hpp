@@ -32,7 +32,6 @@ class Roster {
   /// While newcomers are expected, they wait for a stored state of `step` or later. A second call names no
   /// later step.
   void expect_newcomers(uint64_t step) { step_for_newcomers_ = step_for_newcomers_.value_or(step); }
-  void let_newcomers_skip_save() { step_for_newcomers_ = 0; }
   void expect_no_newcomers() { step_for_newcomers_.reset(); }
   bool expects_newcomers() const { return step_for_newcomers_.has_value(); }
   /// A newcomer that fails ends the epoch. It must not cost the steps before it came, so those are stored

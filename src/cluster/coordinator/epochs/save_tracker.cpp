@@ -8,6 +8,8 @@ namespace {
 /// On tight disks a part is cut into so many shards, which two, three or six disks can share evenly. A shard
 /// has whole chunks, so a smaller one than this would miss its share by too much.
 constexpr uint64_t most_shards_by_room = 6, least_shard_bytes_by_room = uint64_t{2} << 20;
+constexpr Duration least_pause_after_drop = std::chrono::seconds(4),
+                   longest_pause_after_drop = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -138,16 +140,26 @@ uint64_t SaveTracker::next_named_after(uint64_t step) const {
 }
 
 /// On nearly full disks a checkpoint would take the room of the next announced step.
-bool SaveTracker::affords_unnamed() const {
-  return !names_interval_ || (stores_checkpoints_ && has_ample_room());
+bool SaveTracker::affords_checkpoint() const { return stores_checkpoints_ && has_ample_room(); }
+
+/// With no room for any state, the steps so far can be saved only with the newcomers' disks.
+bool SaveTracker::keeps_newcomers_waiting() const {
+  return roster_.newcomers_await_save(stored_step_) && (save_ || has_room_for_save());
+}
+
+/// An announced step takes the place of the last, so it needs less room than a checkpoint. A save that cannot
+/// fit at all had better be one that can be dropped.
+SaveKind SaveTracker::kind_for_waiters() const {
+  return affords_checkpoint() || !has_room_for_save() ? SaveKind::checkpoint : SaveKind::announced;
 }
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
-  if (roster_.newcomers_await_save(tried_step_) || roster_.heirs_await_save()) return unnamed_kind();
+  if ((keeps_newcomers_waiting() && time >= next_try_) || roster_.heirs_await_save())
+    return std::max(unnamed_kind(), kind_for_waiters());
   const bool is_due =
       schedule_.is_due(time, seconds_left) || (logs_are_half_full_ && schedule_.is_cheap(time, seconds_left));
   if (is_due && affords_unnamed()) return unnamed_kind();
-  return roster_.vacated_await_save(tried_step_) ? SaveKind::checkpoint : SaveKind::none;
+  return roster_.vacated_await_save(tried_step_) ? kind_for_waiters() : SaveKind::none;
 }
 
 void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,
@@ -272,7 +284,10 @@ StoredState SaveTracker::take_stored(Duration now) {
     state.failure = save_->failure;
     state.manifest = {state.manifest.id};
     places_by_room_ = true;
+    pause_after_drop_ = std::clamp(2 * pause_after_drop_, least_pause_after_drop, longest_pause_after_drop);
+    next_try_ = now + pause_after_drop_;
   } else {
+    pause_after_drop_ = next_try_ = {};
     measured_bytes_ = state.manifest.bytes();
   }
   schedule_.ended(now, cost_.end());

@@ -10,6 +10,9 @@
 //
 // An unannounced checkpoint that the epoch can do without is *dropped* if it fails on any node. It passes
 // through the same stages, and the steps go on.
+//
+// Nodes that join or leave wait for a stored state. They get a checkpoint if the disks have room for one, and
+// otherwise a step is announced for them. A checkpoint that nobody waits for is left out then.
 #pragma once
 
 #include <optional>
@@ -60,8 +63,7 @@ class SaveTracker {
   uint64_t bytes() const;
   /// Of the last save that was released, or else the epoch's first.
   uint64_t stored_step() const { return stored_step_; }
-  /// The same, or a later one whose checkpoint was dropped. Nodes wait for no more than that to join or
-  /// leave, or a newcomer whose disk is needed could never come.
+  /// The same, or a later one whose checkpoint was dropped. The recorded rows up to there are stored.
   uint64_t tried_step() const { return tried_step_; }
   /// Of the last announced save that was released, or else as the epoch began.
   uint64_t announced_step() const { return announced_step_; }
@@ -76,15 +78,15 @@ class SaveTracker {
   void has_room() { awaits_room_ = false; }
   /// The next save avoids the members that have become last resorts. The state takes `memory_bytes`.
   void look_at_disks(const Membership& membership, double memory_bytes);
-  /// Whether the disks lacked ample room at the last look, so that the next save depends on a fresh one.
-  bool is_short_of_room() const { return !save_ && !has_ample_room(); }
 
   /// The first step after `step` that must be announced.
   uint64_t next_named_after(uint64_t step) const;
   /// What a save that the run does not name would be. A run that names its interval announces no other step.
   SaveKind unnamed_kind() const { return names_interval_ ? SaveKind::checkpoint : SaveKind::announced; }
   /// Whether such a save may be made where the run could do without.
-  bool affords_unnamed() const;
+  bool affords_unnamed() const { return !names_interval_ || affords_checkpoint(); }
+  /// Whether the state that they wait for has yet to be stored.
+  bool keeps_newcomers_waiting() const;
   /// What the schedule and the roster want of a step that is reached at `time`, so long before the end.
   SaveKind wanted(Duration time, double seconds_left) const;
 
@@ -114,6 +116,9 @@ class SaveTracker {
   uint64_t disk_room_bytes() const;
   uint64_t likely_bytes() const;
   bool has_ample_room() const;
+  bool has_room_for_save() const { return disk_room_bytes() >= likely_bytes(); }
+  bool affords_checkpoint() const;
+  SaveKind kind_for_waiters() const;
   bool may_fill_a_disk(double largest_share) const;
   void take_over(const Adoption& adoption);
   void forget_lost_copies(Manifest& part) const;
@@ -127,6 +132,7 @@ class SaveTracker {
 
   std::optional<Save> save_;
   uint64_t stored_step_, tried_step_, announced_step_;
+  Duration next_try_{}, pause_after_drop_{};  ///< for newcomers, whose checkpoint may be dropped
   bool logs_are_half_full_ = false;
   bool nodes_keep_too_much_ = false;  ///< and no announced save is planned
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made

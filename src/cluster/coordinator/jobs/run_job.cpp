@@ -103,11 +103,12 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
   if (run.has_saved_memory_bytes() || room_bytes() > run.most_room_bytes()) note_room(run);
-  if (rollback.empty()) return;
+  // An adoption loses no work, so it is no reason to save more often. But the first fault starts checkpoints.
+  if (!rollback.empty() || (adopts_ && run.definition().has_save_every() && run.fault_times().empty()))
+    halo::note_fault(run, unannounced_checkpoint_ ? unannounced_checkpoint_->pages.costs : CostSums());
   // Clients know of no unannounced checkpoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
-  announce_rollback(run, std::min(step, safe_step), rollback);
-  halo::note_fault(run, unannounced_checkpoint_ ? unannounced_checkpoint_->pages.costs : CostSums());
+  if (!rollback.empty()) announce_rollback(run, std::min(step, safe_step), rollback);
 }
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.

@@ -23,7 +23,7 @@ bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.saves().awaits_room() ? tick_period / 2 : room_period);
-  if (epoch.saves().is_short_of_room()) epoch.look_at_disks(membership_);
+  if (!epoch.saves().save()) epoch.look_at_disks(membership_);
   const Redundancy redundancy = epoch.saves().redundancy();
   if (!collector_.being_read().empty() &&
       !disks_.takes(2 * epoch.saves().bytes() / redundancy.copies, redundancy))
