@@ -73,25 +73,25 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
 };
 
 Recorder::Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes,
-                   CheckpointStore::Done<std::string> failed)
+                   CheckpointStore::Done<std::string> failed, std::function<void()> caught_up)
     : store_(store),
       plan_(std::move(plan)),
       order_(std::move(first)),
       rows_(plan_.get()),
       most_held_bytes_(most_held_bytes),
-      failed_(std::move(failed)) {
+      failed_(std::move(failed)),
+      caught_up_(std::move(caught_up)) {
   order_.id.is_recording = true;
   order_.model = plan_ ? plan_->model : nullptr;
   order_.most_shards = 1;  // Segments are all kept, and the coordinator indexes every shard.
 }
 
-void Recorder::add(uint64_t step, RecordedRows rows, std::function<void()> taken) {
-  if (!plan_ || step < order_.id.step) return taken();
+void Recorder::add(uint64_t step, RecordedRows rows) {
+  if (!plan_ || step < order_.id.step) return;
   added_step_ = step;
   rows_.merge(std::move(rows));
   store(rows_.take_chunks(/*with_rest=*/false));
-  waiting_.push_back(std::move(taken));
-  save_ != nullptr && save_->step == step ? end_segment() : release();
+  save_ != nullptr && save_->step == step ? end_segment() : look_at_disk();
 }
 
 std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, bool repeats, bool may_drop,
@@ -136,7 +136,7 @@ void Recorder::store(std::vector<CompressedChunk> chunks) {
     part.bytes <= most_held_bytes_ ? part.chunks.push_back(chunk) : part.chunks.clear();
     part.saving->add(std::move(chunk), [this, &part, bytes] {
       part.unwritten_bytes -= bytes;
-      release();
+      look_at_disk();
     });
   }
 }
@@ -150,12 +150,12 @@ void Recorder::end_segment() {
   order_.beside.clear();
   order_.id.epoch = save_->epoch;
   std::exchange(save_, nullptr)->take(std::move(open_));
-  release();
+  look_at_disk();
 }
 
-void Recorder::release() {
-  if (open_ && open_->unwritten_bytes > order_.memory_bytes) return;
-  for (const std::function<void()>& taken : std::exchange(waiting_, {})) taken();
+void Recorder::look_at_disk() {
+  const bool was_behind = std::exchange(is_behind_, open_ && open_->unwritten_bytes > order_.memory_bytes);
+  if (was_behind && !is_behind_) caught_up_();
 }
 
 }  // namespace halo

@@ -30,13 +30,12 @@ class Recorder {
   /// `first` is for the first segment: its id, this node's part, the bound on memory, and the replicas to use
   /// until a save names others. With no `plan`, it only passes saves on to the store. `failed` is
   /// told as soon as rows are lost between two saves, after which no save can succeed. It may destroy this.
+  /// `caught_up` is told when it is no longer behind.
   Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes,
-           CheckpointStore::Done<std::string> failed);
+           CheckpointStore::Done<std::string> failed, std::function<void()> caught_up);
 
-  /// Takes the rows of each step in turn, and drops those from before the first segment. `taken` is called in
-  /// the same order: at once, or when the disk has caught up. Holding the step's report back until then
-  /// bounds the memory, since nodes are let only so far ahead of their reports.
-  void add(uint64_t step, RecordedRows rows, std::function<void()> taken);
+  /// Takes the rows of each step in turn, and drops those from before the first segment.
+  void add(uint64_t step, RecordedRows rows);
 
   /// As CheckpointStore::begin_save. Call it before the rows of any later step are added. The result must not
   /// outlive this. If the segment `repeats` the last, this node has held its part of that, or has had none.
@@ -45,8 +44,8 @@ class Recorder {
   std::unique_ptr<CheckpointStore::Saving> begin_save(SaveOrder order, bool repeats, bool may_drop,
                                                       Done done);
 
-  /// Whether steps are waiting for the disk.
-  bool is_busy() const { return !waiting_.empty(); }
+  /// Whether rows that wait for the disk fill the bound on memory. The caller is to begin no step meanwhile.
+  bool is_behind() const { return is_behind_; }
 
  private:
   class JointSave;
@@ -63,7 +62,7 @@ class Recorder {
   Part& open_part();
   void store(std::vector<CompressedChunk> chunks);
   void end_segment();
-  void release();
+  void look_at_disk();
 
   CheckpointStore& store_;
   RecordPlanPtr plan_;
@@ -71,11 +70,12 @@ class Recorder {
   RecordedRows rows_;
   size_t most_held_bytes_;
   CheckpointStore::Done<std::string> failed_;
+  std::function<void()> caught_up_;
   std::vector<CompressedChunk> held_;  ///< of the last segment
   std::optional<uint64_t> added_step_;
   std::unique_ptr<Part> open_;
   JointSave* save_ = nullptr;  ///< that will end the open segment
-  std::vector<std::function<void()>> waiting_;
+  bool is_behind_ = false;
 };
 
 }  // namespace halo

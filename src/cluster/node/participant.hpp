@@ -107,6 +107,7 @@ class Participant {
   void pass_begin_down(const wire::Begin& begin);
   void join_tree(const wire::Begin& begin);
   void change_topology(TopologyPtr next);
+  void forget_earlier_life(const Address& peer);
   void note_take_overs(const Topology& next);
   void begin_reports();
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
@@ -130,6 +131,7 @@ class Participant {
   StepperSettings settings_for(const wire::Begin& begin) const;
   void make_stepper(const wire::Begin& begin);
   void receive_frames();
+  ReplicasPtr replicas_for_rows() const;
   void make_recorder(uint64_t first_step, uint64_t of_epoch);
   void fill(Stepper& stepper, CheckpointStore::JobPtr& restoring, const wire::Begin& begin, uint32_t sharers);
   void restore_failed(const RestoreResult& result);
@@ -140,6 +142,7 @@ class Participant {
   void take_replicas(const wire::Plan& plan);
   void take_places(const wire::Plan& plan);
   void stop_tracing();
+  void allow_steps(Plan plan);
   void stepped(StepReport report);
   void lack_room(uint64_t step, const std::string& text);
   uint64_t save_memory_bytes() const;
@@ -209,6 +212,7 @@ class Participant {
   uint64_t saves_ = 0;
   uint64_t earlier_unanswered_calls_ = services_.checkpoint_store.unanswered_calls();
   uint64_t through_step_ = 0;
+  uint64_t allowed_step_ = 0;  ///< the same, or less if steps have been withdrawn
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> single_steps_through_;
   bool restores_;  ///< its first state, for which no rule runs

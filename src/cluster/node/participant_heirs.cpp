@@ -31,7 +31,8 @@ void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
   for (const wire::Heirs::Heir& heir : message.heirs().all()) {
     plan.heirs->push_back({heir.node(), heir.id(), heir.saved_step(), heir.is_listening()});
     heirs_[heir.id()] = heir.address();
-    dismissed.erase(heir.id());
+    const bool is_new = dismissed.erase(heir.id()) == 0;
+    if (is_new && !heir.is_listening() && heir.id() != id_) forget_earlier_life(heir.address());
     if (!addresses_.contains(heir.id())) frames_.set_address(heir.id(), heir.address(), /*is_awaited=*/false);
   }
   for (const auto& heir : dismissed) {

@@ -55,17 +55,32 @@ uint64_t Participant::save_memory_bytes() const {
                                          : (4 + 4 * uint64_t{workers_->threads()}) << 20;
 }
 
+/// An heir's list is from before it had work. By that list its rows would pass its own disk by, and go to
+/// nodes that may be about to leave.
+ReplicasPtr Participant::replicas_for_rows() const {
+  if (!is_heir()) return replicas_;
+  auto replicas = std::make_shared<Replicas>(*replicas_);
+  (*replicas)[topology_->place_of(self_)].leaving = true;
+  auto own = std::ranges::find(*replicas, services_.name, &Replica::name);
+  if (own == replicas->end()) own = replicas->insert(own, {services_.name, services_.network.address()});
+  own->leaving = false;
+  return replicas;
+}
+
 void Participant::make_recorder(uint64_t first_step, uint64_t of_epoch) {
   records_from_ = first_step;
-  recorder_.emplace(services_.checkpoint_store, recording_,
-                    SaveOrder{.id = {run(), first_step, of_epoch},
-                              .part = id_,
-                              .replicas = replicas_,
-                              .redundancy = redundancy_,
-                              .memory_bytes = save_memory_bytes() / 2},
-                    options_.checkpoint_store.slice_bytes, [this](const std::string& failure) {
-                      give_up(wire::FaultReport::NOT_SAVED, "recorded rows were not saved: " + failure);
-                    });
+  recorder_.emplace(
+      services_.checkpoint_store, recording_,
+      SaveOrder{.id = {run(), first_step, of_epoch},
+                .part = id_,
+                .replicas = replicas_for_rows(),
+                .redundancy = redundancy_,
+                .memory_bytes = save_memory_bytes() / 2},
+      options_.checkpoint_store.slice_bytes,
+      [this](const std::string& failure) {
+        give_up(wire::FaultReport::NOT_SAVED, "recorded rows were not saved: " + failure);
+      },
+      [this] { allow_steps({.through_step = allowed_step_}); });
 }
 
 /// Begins the save when its first block comes.

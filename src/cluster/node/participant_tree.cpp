@@ -68,10 +68,7 @@ void Participant::change_topology(TopologyPtr next) {
   for (const NodeIndex node : next->nodes()) {
     const StepperId stepper = next->stepper_of(node);
     frames_.set_address(stepper, addresses_[stepper] = next->replica_of(node).address);
-    // A connection to an earlier life of a newcomer would fail the first save that needs it. One to the
-    // coordinator may be carrying a manifest.
-    if (topology_ && !topology_->has(node, stepper) && addresses_[stepper] != coordinator_)
-      services_.network.disconnect(addresses_[stepper], Lane::bulk);
+    if (topology_ && !topology_->has(node)) forget_earlier_life(addresses_[stepper]);
   }
   note_take_overs(*next);
   topology_ = std::move(next);
@@ -79,6 +76,13 @@ void Participant::change_topology(TopologyPtr next) {
   peers_.set_members(*topology_->replicas());
   if (report_sender_) return report_sender_->change_tree(topology_);
   if (role_ == Role::named_heir) begin_reports();
+}
+
+/// A connection to an earlier life of a newcomer or an heir would fail the first save that needs it. Call
+/// this before that node begins, since it then stores and restores. One to the coordinator may be carrying a
+/// manifest.
+void Participant::forget_earlier_life(const Address& peer) {
+  if (peer != coordinator_) services_.network.disconnect(peer, Lane::bulk);
 }
 
 void Participant::note_take_overs(const Topology& next) {

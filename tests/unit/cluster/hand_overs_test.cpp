@@ -73,6 +73,32 @@ TEST_F(Heirs, ASpareWaitsIdleAndThenTakesARegionOverForOneSave) {
   EXPECT_FALSE(moved_space);
 }
 
+/// The rows outgrow their memory within a step or two, so the heirs are storing them as they take over.
+TEST_F(Heirs, KeepTheirRowsOnTheirOwnDisksAndCostNoRollback) {
+  RunDefinition definition = unbalanced(900);
+  definition.set_save_every(900);
+  RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
+  frames.set_name("frames");
+  frames.set_every(1);
+  frames.set_sample(1);
+  (*definition.mutable_settings())["agents"] = "3000";
+  Resizing::begin(4, definition, {.save_memory_bytes = 4096});
+  add_spare();
+  add_spare();
+  std::set<std::string> rows_of_others;
+  const std::vector<sim::Machine*> leavers{cluster->followers()[0], cluster->followers()[1]};
+  for (size_t node = 0; node < 4; ++node) {
+    cluster->machine(node).faults.disk_fails = [&](const std::string& path) {
+      if (final_path(path).find(fmt::format("{}", first_heir_id)) != std::string::npos)
+        rows_of_others.insert(path);
+      return false;
+    };
+  }
+  drain(leavers);
+  EXPECT_THAT(rows_of_others, IsEmpty());
+  expect_undisturbed_ending();
+}
+
 TEST_F(Heirs, NoOtherNodeWaitsLongerThanItDoesAnyway) {
   RunDefinition definition = unbalanced(1500);
   definition.set_save_every(100);

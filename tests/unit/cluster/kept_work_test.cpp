@@ -1,5 +1,6 @@
 // Steps that are computed but not announced: a stop saves them or says why not, and no fault that leaves
 // their checkpoint readable gives it up.
+#include "exchange/frame.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -122,6 +123,30 @@ TEST_F(KeptWork, ARunWhoseLastSaveIsLostSavesAgain) {
   }
   cluster->world.run_for(30s);
   EXPECT_EQ(told->saved.size(), 2);
+  EXPECT_TRUE(told->rollbacks.empty());
+}
+
+TEST_F(KeptWork, RowsThatWaitForADiskHoldTheStepsUp) {
+  options.save_memory_bytes = 4096;
+  options.checkpoint_store.slice_bytes = 4096;
+  (*definition.mutable_settings())["agents"] = "3000";
+  RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
+  frames.set_name("frames");
+  frames.set_every(1);
+  frames.set_sample(1);
+  begin(3);
+  sim::Machine& slow = *cluster->followers().back();
+  uint64_t step = 0;
+  cluster->world.on_send = [&](sim::Machine& from, const Address&, Lane lane, ByteView message) {
+    if (&from == &slow && lane == Lane::halo) step = std::max(step, peek_frame(message).step);
+  };
+  cluster->await([&] { return step != 0; });
+  const uint64_t stalled_at = step;
+  slow.faults.disk_hangs = true;
+  cluster->world.run_for(3s);
+  EXPECT_LE(step, stalled_at + 6);
+  slow.faults.disk_hangs = false;
+  cluster->await([&] { return step > stalled_at + 50; });
   EXPECT_TRUE(told->rollbacks.empty());
 }
 
