@@ -23,6 +23,7 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   add_split(*sum.mutable_seconds(), part.seconds());
   sum.set_fullest(std::max(sum.fullest(), part.fullest()));
   sum.set_logs_are_half_full(sum.logs_are_half_full() || part.logs_are_half_full());
+  sum.set_row_bytes(std::max(sum.row_bytes(), part.row_bytes()));
   if (!part.globals().empty()) sum.set_globals(part.globals());
   sum.set_window_compute(sum.window_compute() + part.window_compute());
   sum.set_window_slowest(std::max(sum.window_slowest(), part.window_slowest()));

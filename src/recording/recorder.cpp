@@ -90,7 +90,9 @@ void Recorder::add(uint64_t step, RecordedRows rows) {
   if (!plan_ || step < order_.id.step) return;
   added_step_ = step;
   rows_.merge(std::move(rows));
+  const uint64_t earlier_bytes = open_bytes();
   store(rows_.take_chunks(/*with_rest=*/false));
+  most_bytes_of_step_ = std::max(most_bytes_of_step_, open_bytes() - earlier_bytes);
   save_ != nullptr && save_->step == step ? end_segment() : look_at_disk();
 }
 
@@ -154,7 +156,8 @@ void Recorder::end_segment() {
 }
 
 void Recorder::look_at_disk() {
-  const bool was_behind = std::exchange(is_behind_, open_ && open_->unwritten_bytes > order_.memory_bytes);
+  const bool was_behind =
+      std::exchange(is_behind_, open_ && open_->unwritten_bytes > order_.memory_bytes + most_bytes_of_step_);
   if (was_behind && !is_behind_) caught_up_();
 }
 

@@ -44,7 +44,10 @@ class Recorder {
   std::unique_ptr<CheckpointStore::Saving> begin_save(SaveOrder order, bool repeats, bool may_drop,
                                                       Done done);
 
-  /// Whether rows that wait for the disk fill the bound on memory. The caller is to begin no step meanwhile.
+  /// Of the open segment, which has no second copy until a save ends it.
+  uint64_t open_bytes() const { return open_ ? open_->bytes : 0; }
+  /// Whether more rows wait for the disk than one step's and the bound on memory. The caller is to begin no
+  /// step meanwhile.
   bool is_behind() const { return is_behind_; }
 
  private:
@@ -75,6 +78,7 @@ class Recorder {
   std::optional<uint64_t> added_step_;
   std::unique_ptr<Part> open_;
   JointSave* save_ = nullptr;  ///< that will end the open segment
+  uint64_t most_bytes_of_step_ = 0;
   bool is_behind_ = false;
 };
 

@@ -146,6 +146,7 @@ class Participant {
   void stepped(StepReport report);
   void lack_room(uint64_t step, const std::string& text);
   uint64_t save_memory_bytes() const;
+  uint64_t row_bytes_to_report() const;
   CheckpointStore::Saving& saving(uint64_t step);
   void snapshot_ended(uint64_t step);
   void finish_save();

@@ -55,6 +55,13 @@ uint64_t Participant::save_memory_bytes() const {
                                          : (4 + 4 * uint64_t{workers_->threads()}) << 20;
 }
 
+/// Rows are worth a save of their own only if they outweigh the state, and take some round trips to copy.
+uint64_t Participant::row_bytes_to_report() const {
+  constexpr uint64_t least_slices = 24;
+  const uint64_t bytes = recorder_->open_bytes();
+  return bytes >= std::max(memory_bytes_, least_slices * options_.checkpoint_store.slice_bytes) ? bytes : 0;
+}
+
 /// An heir's list is from before it had work. By that list its rows would pass its own disk by, and go to
 /// nodes that may be about to leave.
 ReplicasPtr Participant::replicas_for_rows() const {

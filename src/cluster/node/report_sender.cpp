@@ -72,10 +72,11 @@ std::vector<Address> ReportSender::tree_peers() const {
   return peers;
 }
 
-void ReportSender::add_step(StepReport report) {
+void ReportSender::add_step(StepReport report, uint64_t row_bytes) {
   // A node that joins begins with the state before the first that it reports.
   if (report.step < next_step_) return;
   StepTotal total{sum_of(report), std::move(report.observations)};
+  total.sum.set_row_bytes(row_bytes);
   if (report.step == place_.first_step) {
     total.observations = Observations(world_);
   } else {

@@ -36,7 +36,8 @@ class ReportSender {
   /// The parents and children with which this node still has reports or plans to exchange.
   std::vector<Address> tree_peers() const;
 
-  void add_step(StepReport report);
+  /// For `row_bytes`, see wire::StepSum.
+  void add_step(StepReport report, uint64_t row_bytes);
   void add_begun_step(uint64_t step);
   void add_load_report(uint64_t step, ByteView summary);
   void add_save(uint64_t step, const SaveResult& state, uint64_t memory_bytes,

@@ -75,8 +75,9 @@ TEST_F(Heirs, ASpareWaitsIdleAndThenTakesARegionOverForOneSave) {
 
 /// The rows outgrow their memory within a step or two, so the heirs are storing them as they take over.
 TEST_F(Heirs, KeepTheirRowsOnTheirOwnDisksAndCostNoRollback) {
-  RunDefinition definition = unbalanced(900);
-  definition.set_save_every(900);
+  RunDefinition definition = unbalanced(500);
+  definition.set_save_every(500);
+  (*definition.mutable_settings())["side"] = "40";
   RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
   frames.set_name("frames");
   frames.set_every(1);

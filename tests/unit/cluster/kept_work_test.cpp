@@ -130,6 +130,7 @@ TEST_F(KeptWork, RowsThatWaitForADiskHoldTheStepsUp) {
   options.save_memory_bytes = 4096;
   options.checkpoint_store.slice_bytes = 4096;
   (*definition.mutable_settings())["agents"] = "3000";
+  (*definition.mutable_settings())["side"] = "40";
   RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
   frames.set_name("frames");
   frames.set_every(1);
@@ -144,7 +145,7 @@ TEST_F(KeptWork, RowsThatWaitForADiskHoldTheStepsUp) {
   const uint64_t stalled_at = step;
   slow.faults.disk_hangs = true;
   cluster->world.run_for(3s);
-  EXPECT_LE(step, stalled_at + 6);
+  EXPECT_LE(step, stalled_at + 10);
   slow.faults.disk_hangs = false;
   cluster->await([&] { return step > stalled_at + 50; });
   EXPECT_TRUE(told->rollbacks.empty());

@@ -19,9 +19,9 @@ class LongIntervals : public Resizing {
 
   /// The run has had a fault, and has stored a checkpoint since.
   void begin_with_checkpoints() {
-    RunDefinition definition = long_run(1500);
+    RunDefinition definition = long_run(700);
     (*definition.mutable_settings())["agents"] = "60";
-    definition.set_save_every(1500);
+    definition.set_save_every(700);
     begin(4, definition);
     cluster->world.conditions().compute = {20ms, 40ms};
     listen();
@@ -47,7 +47,9 @@ class LongIntervals : public Resizing {
     };
   }
 
-  void break_connections() { cluster->followers()[0]->process().network().reset_connections_to_others(1); }
+  void break_connections() {
+    cluster->followers().back()->process().network().reset_connections_to_others(1);
+  }
 
   void change_coordinator() {
     sim::Machine& first = cluster->coordinator();
@@ -71,7 +73,7 @@ class LongIntervals : public Resizing {
 
 /// The readings of those steps come to over 64 MiB.
 TEST_F(LongIntervals, ManyReadingsMakeNoLongMessage) {
-  begin_diarists(1000, "readings", 10'000);
+  begin_diarists(1000, "readings", 9900);
   cluster->await([&] { return told->progress > 880; });
   break_connections();
   expect_adoption();

@@ -91,6 +91,29 @@ TEST_F(TrackedSaves, OnlyAnAnnouncedStepMakesRoomInTheLedger) {
   EXPECT_EQ(saves->next_named_after(20), 50);
 }
 
+TEST_F(TrackedSaves, AreCalledForByRowsThatWouldTakeSecondsToCopy) {
+  launch.records_from = 0;
+  begin();
+  const auto note = [&](uint64_t step, uint64_t row_bytes) {
+    wire::StepSum sum;
+    sum.set_step(step);
+    sum.set_row_bytes(row_bytes);
+    saves->note(sum, now);
+    return saves->wanted(now, 1000);
+  };
+  EXPECT_EQ(note(1, 0), SaveKind::none);
+  EXPECT_EQ(note(2, 50), SaveKind::checkpoint);
+  EXPECT_EQ(plan_save(10, SaveKind::checkpoint).save_seconds(), 0);
+  EXPECT_EQ(note(9, 100), SaveKind::none);
+  reach_save();
+  note(11, 50);
+  EXPECT_TRUE(saves->has_too_many_rows()) << "the steps are to wait for the save that is under way";
+  now += std::chrono::seconds(1);
+  finish_save();
+  EXPECT_EQ(note(12, 350), SaveKind::none);
+  EXPECT_EQ(note(13, 450), SaveKind::checkpoint);
+}
+
 TEST_F(TrackedSaves, RepeatASmallSegmentUntilANodeLeaves) {
   launch.records_from = 0;
   begin();

@@ -12,6 +12,7 @@ const Transcript& begin_long_run(SmallCluster& cluster, const std::string& agent
   cluster.world.conditions().compute = {100ms, 300ms};
   RunDefinition definition = gossips(100'000);
   (*definition.mutable_settings())["agents"] = agents;
+  if (agents != "60") (*definition.mutable_settings())["side"] = "40";
   definition.set_save_every(50'000);
   EXPECT_FALSE(cluster.submit(definition).refusal);
   const Transcript& told = cluster.watch();
@@ -138,10 +139,11 @@ TEST(DroppedCheckpoints, DoNotKeepOutANewcomerWhoseDiskIsNeeded) {
 
 TEST(SlowCheckpoints, AreAwaitedByANewcomerWhichThenCostsNoEarlierStep) {
   SmallCluster cluster(3, {.checkpoint_store = {.slice_bytes = 4096}});
-  const Transcript& told = begin_long_run(cluster, "6000");
+  const Transcript& told = begin_long_run(cluster, "3000");
   const uint64_t came_at = told.progress;
   // Each write takes seconds, and the checkpoint has dozens of them.
   cluster.world.conditions().disk = {2s, 2500ms};
+  cluster.world.conditions().compute = {1s, 2s};
   cluster.add_node();
   cluster.world.run_for(20s);
   expect_joiner_to_cost_no_earlier_step(cluster, told, came_at);

@@ -127,6 +127,10 @@ bool SaveSchedule::can_wait_for_end(Duration now, double seconds_left) const {
          seconds_of(now - last_end_) + seconds_left + cost < longest_gap_seconds;
 }
 
+bool SaveSchedule::may_announce(Duration now) const {
+  return seconds_of(now - last_begin_) >= shortest_calm_interval_seconds;
+}
+
 bool SaveSchedule::is_cheap(Duration now, double seconds_left) const {
   return started_ && !can_wait_for_end(now, seconds_left) &&
          seconds_of(now - last_begin_) >=

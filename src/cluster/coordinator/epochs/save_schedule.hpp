@@ -54,6 +54,8 @@ class SaveSchedule {
   void ended(Duration now, double cost_seconds);
   /// Whether it is time for a save that the run does not name.
   bool is_due(Duration now, double seconds_left) const;
+  /// Whether the shortest interval of a calm run has passed.
+  bool may_announce(Duration now) const;
   /// Whether saves would take next to none of the time, if one began now.
   bool is_cheap(Duration now, double seconds_left) const;
 

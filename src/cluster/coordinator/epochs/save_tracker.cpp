@@ -8,6 +8,7 @@ namespace {
 /// On tight disks a part is cut into so many shards, which two, three or six disks can share evenly. A shard
 /// has whole chunks, so a smaller one than this would miss its share by too much.
 constexpr uint64_t most_shards_by_room = 6, least_shard_bytes_by_room = uint64_t{2} << 20;
+constexpr double most_seconds_to_copy_rows = 4;
 constexpr Duration least_pause_after_drop = std::chrono::seconds(4),
                    longest_pause_after_drop = std::chrono::minutes(1);
 
@@ -153,12 +154,19 @@ SaveKind SaveTracker::kind_for_waiters() const {
   return affords_checkpoint() || !has_room_for_save() ? SaveKind::checkpoint : SaveKind::announced;
 }
 
+bool SaveTracker::has_too_many_rows() const {
+  return static_cast<double>(row_bytes_) > most_seconds_to_copy_rows * row_bytes_per_second_ &&
+         affords_unnamed();
+}
+
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
   if ((keeps_newcomers_waiting() && time >= next_try_) || roster_.heirs_await_save())
     return std::max(unnamed_kind(), kind_for_waiters());
   const bool is_due =
       schedule_.is_due(time, seconds_left) || (logs_are_half_full_ && schedule_.is_cheap(time, seconds_left));
   if (is_due && affords_unnamed()) return unnamed_kind();
+  if (has_too_many_rows() && (names_interval_ || save_ || schedule_.may_announce(time)))
+    return unnamed_kind();
   return roster_.vacated_await_save(tried_step_) ? kind_for_waiters() : SaveKind::none;
 }
 
@@ -173,7 +181,9 @@ void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration 
   plan.mutable_places()->Assign(places_.begin(), places_.end());
   for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
-  plan.set_save_seconds(schedule_.begin(time, step, step_seconds));
+  const double seconds = schedule_.begin(time, step, step_seconds);
+  plan.set_save_seconds(has_too_many_rows() ? 0 : seconds);
+  row_bytes_ = 0;
   plan.set_globals_node(roster_.first_staying());
   plan.mutable_draining_nodes()->Assign(draining_nodes.begin(), draining_nodes.end());
   if (records_from_ && *records_from_ <= step) {  // See recording/recorder.hpp.
@@ -215,6 +225,11 @@ void SaveTracker::expect(const wire::Plan& order, uint64_t epoch) {
 void SaveTracker::note(const wire::StepSum& sum, Duration now) {
   cost_.note(sum);
   logs_are_half_full_ = sum.logs_are_half_full();
+  if (save_ && sum.step() <= save_->step) {
+    save_->row_bytes = std::max(save_->row_bytes, sum.row_bytes());
+  } else if (sum.step() > tried_step_) {
+    row_bytes_ = sum.row_bytes();
+  }
   schedule_.reached(now, cost_.forecast_seconds());
 }
 
@@ -290,6 +305,9 @@ StoredState SaveTracker::take_stored(Duration now) {
     pause_after_drop_ = next_try_ = {};
     measured_bytes_ = state.manifest.bytes();
   }
+  if (save_->row_bytes != 0)
+    row_bytes_per_second_ =
+        static_cast<double>(save_->row_bytes) / std::max(0.1, seconds_of(now - save_->reached_at));
   schedule_.ended(now, cost_.end());
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);

@@ -46,7 +46,8 @@ class SaveTracker {
     uint32_t missing_parts = 0;
     Stage stage = Stage::planned;
     Duration reached_at{};
-    std::string failure;  ///< the first that a node has reported
+    uint64_t row_bytes = 0;  ///< in the largest part of its segment
+    std::string failure;     ///< the first that a node has reported
     StoredState state;
   };
 
@@ -87,6 +88,9 @@ class SaveTracker {
   bool affords_unnamed() const { return !names_interval_ || affords_checkpoint(); }
   /// Whether the state that they wait for has yet to be stored.
   bool keeps_newcomers_waiting() const;
+  /// Whether some node has recorded more rows than a save could copy in a few seconds. A node with notice has
+  /// no time for more, so the steps wait if the last save is still under way.
+  bool has_too_many_rows() const;
   /// What the schedule and the roster want of a step that is reached at `time`, so long before the end.
   SaveKind wanted(Duration time, double seconds_left) const;
 
@@ -150,6 +154,8 @@ class SaveTracker {
 
   std::optional<uint64_t> records_from_;
   uint64_t segment_epoch_ = epoch_;
+  uint64_t row_bytes_ = 0;           ///< on one node, that no planned save takes
+  double row_bytes_per_second_ = 0;  ///< that the last save with many rows has copied for one node
   std::optional<uint64_t>
       repeatable_from_;  ///< the last segment's first step, if every node has kept its part
 };

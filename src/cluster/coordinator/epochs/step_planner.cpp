@@ -121,8 +121,8 @@ void StepPlanner::plan_steps(wire::Plan& plan, Duration now) {
     const SaveTracker::Save* const busy = saves_.save();
     const uint64_t next_named = saves_.next_named_after(planned_step_);
     // A save that is merely wanted lets the steps go on until the last has ended. The one before a rest has
-    // only that step.
-    const bool saves_next = rests_next || (wanted != SaveKind::none && !busy);
+    // only that step, and further steps would add to rows that are too many.
+    const bool saves_next = rests_next || (wanted != SaveKind::none && (!busy || saves_.has_too_many_rows()));
     const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
