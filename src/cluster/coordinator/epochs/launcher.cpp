@@ -115,7 +115,7 @@ void Launcher::note_shortage(const RunMetadata& run, Shortage shortage, bool has
 void Launcher::note_progress(const Sessions& nodes) {
   membership_.suspects().note_save(services_.loop.now(),
                                    [&](const auto& name) { return nodes.contains(name); });
-  blame_.note_save(services_.loop.now());
+  blame_.note_save(services_.loop.now(), /*is_checkpoint=*/nodes.empty());
   note_lack_of_nodes(false);
   unsaved_since_.reset();
   try_full_disks_at_ = {};

@@ -7,6 +7,8 @@ namespace {
 
 using wire::FaultReport;
 
+constexpr Duration time_for_faults_to_cease = 20s;
+
 /// Of the machines; or of the nodes, if there are fewer than three machines.
 Blame::Names third_of(const std::map<std::string, std::string>& machine_by_node, size_t which) {
   std::map<std::string, std::vector<std::string>> machines, nodes;
@@ -29,6 +31,7 @@ Blame::Finding Blame::judge(const Evidence& fault, Duration now, Duration step_t
   const Duration least_term = 6 * step_time;
   Finding finding;
   ++streak_.faults;
+  streak_.last_fault = now;
   streak_.members = fault.machines.size();
   const auto accuse = [&](const std::string& node) {
     if (const auto term = suspects_.accuse({Suspect::node, node}, now, least_term))
@@ -116,13 +119,17 @@ void Blame::note_launch(const std::function<bool(const std::string&)>& steps) {
   std::erase_if(streak_.trial, steps);
 }
 
-void Blame::note_save(Duration now) {
+void Blame::note_save(Duration now, bool is_checkpoint) {
   for (const std::string& node : streak_.trial) {
     suspects_.count_failure({Suspect::node, node}, now);
     suspects_.sentence({Suspect::node, node}, now);
   }
   if (!streak_.trial.empty()) convicts_ = streak_.trial;
-  streak_ = {};
+  Streak ended = std::exchange(streak_, {});
+  if (!is_checkpoint || now - ended.last_fault > time_for_faults_to_cease) return;
+  streak_.last_fault = ended.last_fault;
+  streak_.estranged = std::move(ended.estranged);
+  streak_.doubtful = std::move(ended.doubtful);
 }
 
 void Blame::forget_run() {

@@ -52,7 +52,9 @@ class Blame {
   void note_unreached(const std::string& member) { streak_.estranged.insert(member); }
   /// An epoch begins. `steps` says whether a node is in it.
   void note_launch(const std::function<bool(const std::string&)>& steps);
-  void note_save(Duration now);
+  /// Checkpoints follow a fault within seconds, so one says nothing for the coordinator until faults have
+  /// ceased.
+  void note_save(Duration now, bool is_checkpoint = false);
   void forget_run();
 
   /// The nodes that the next epoch is to do without.
@@ -74,6 +76,7 @@ class Blame {
     Names trial, damaging;
     Names estranged;  ///< the members whose link to the coordinator has failed
     size_t members = 0;
+    Duration last_fault{};
     bool needs_damaging = false;  ///< the last epoch could not do without them
     /// The faults that the coordinator may have caused, each with the nodes that were lost.
     std::vector<std::vector<std::string>> doubtful;
