@@ -175,6 +175,25 @@ TEST(TightDisks, GetAnAnnouncedStepForANewcomerAndNoCheckpoint) {
   EXPECT_THAT(told.rollbacks, testing::IsEmpty());
 }
 
+TEST(Checkpoints, AreStoredAgainBeforeTheirHoldersAreDrained) {
+  SmallCluster cluster(5);
+  const Transcript& told = begin_long_run(cluster);
+  const uint64_t came_at = told.progress;
+  std::vector<sim::Machine*> leavers = cluster.followers();
+  leavers.pop_back();
+  sim::Machine& joiner = cluster.add_node();
+  cluster.world.run_for(2min);
+  for (sim::Machine* leaver : leavers) {
+    const auto drain = [&](Client& client, auto done) { client.drain(leaver->address(), done); };
+    ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
+    leaver->cut_power();
+  }
+  joiner.cut_power();
+  cluster.await([&] { return !told.rollbacks.empty(); });
+  while (cluster.status().runs(0).step() == 0) cluster.world.run_for(100ms);
+  EXPECT_GE(cluster.status().runs(0).step(), came_at);
+}
+
 TEST(FarApartFaults, OneThatRepeatsNoStepStartsCheckpoints) {
   SmallCluster cluster(3);
   const Transcript& told = begin_long_run(cluster);

@@ -284,7 +284,7 @@ bool Epoch::can_add_nodes() const {
 
 void Epoch::vacate(const std::set<std::string>& names, bool hurried,
                    const std::set<std::string>& with_space) {
-  roster_.set_leaving(names, with_space);
+  if (roster_.set_leaving(names, with_space)) saves_.note_leavers(planner_.planned_step() + 1);
   balance_control_.hurry(hurried);
   balance_control_.vacate(roster_.leaving());
 }
@@ -328,7 +328,7 @@ std::vector<std::string> Epoch::vacated_nodes() const {
 
 bool Epoch::has_rows_of(const std::vector<std::string>& vacated) {
   if (saves_.records_from()) roster_.note_vacated(vacated, *reached_step());
-  return !roster_.vacated_await_save(saves_.tried_step());
+  return !saves_.keeps_leavers_waiting();
 }
 
 void Epoch::change_nodes(Team team) {

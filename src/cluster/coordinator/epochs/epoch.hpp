@@ -89,7 +89,7 @@ class Epoch {
   bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
-  /// Whether all that those have recorded is stored. If not, it plans a save.
+  /// Whether all that those have recorded is stored, and no checkpoint needs them. If not, it plans a save.
   bool has_rows_of(const std::vector<std::string>& vacated);
   /// For these three, see HandOvers.
   StepperId add_heir(const std::string& of_node, const Replica& heir);

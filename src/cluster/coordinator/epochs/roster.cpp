@@ -30,9 +30,9 @@ bool Roster::sends_to(const Address& node) const {
          (earlier_ && is_child_in(*earlier_));
 }
 
-void Roster::set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space) {
+bool Roster::set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space) {
   std::set<NodeIndex> nodes;
-  going_.clear();
+  const std::set<NodeIndex> before = std::exchange(going_, {});
   for (const NodeIndex node : topology_->nodes()) {
     const std::string& name = topology_->replica_of(node).name;
     if (names.contains(name)) nodes.insert(node);
@@ -41,6 +41,7 @@ void Roster::set_leaving(const std::set<std::string>& names, const std::set<std:
   // A node that had no space may get some while it is not leaving, and record again.
   if (nodes != leaving_) vacated_.clear();
   leaving_ = std::move(nodes);
+  return !std::ranges::includes(before, going_);
 }
 
 bool Roster::is_leaving(const std::string& name) const {

@@ -38,8 +38,9 @@ class Roster {
   /// first.
   bool newcomers_await_save(uint64_t stored_step) const { return stored_step < step_for_newcomers_; }
 
-  /// The first are to give up their space, and no others. The second are to go with theirs.
-  void set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
+  /// The first are to give up their space, and no others. The second are to go with theirs. Returns whether
+  /// any of them was to stay until now.
+  bool set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
   const std::set<NodeIndex>& leaving() const { return leaving_; }
   bool is_leaving(const std::string& name) const;
   NodeIndex first_staying() const;
@@ -57,6 +58,7 @@ class Roster {
   /// An heir is told only one topology.
   bool heirs_await_save() const { return hand_overs_.any_in(HandOver::Stage::awaits_plan) && !earlier_; }
   void note_deadlines(bool any) { has_deadlines_ = any; }
+  bool has_deadlines() const { return has_deadlines_; }
   /// Whether somebody is waiting for each save to end.
   bool hurries_saves() const { return has_deadlines_ || !hand_overs_.all().empty(); }
 

@@ -148,6 +148,17 @@ bool SaveTracker::keeps_newcomers_waiting() const {
   return roster_.newcomers_await_save(stored_step_) && (save_ || has_room_for_save());
 }
 
+bool SaveTracker::has_checkpoint_on_leavers() const {
+  const uint64_t step = save_ && save_->kind == SaveKind::checkpoint ? save_->step : stored_step_;
+  return announced_step_ < step && stored_step_ < step_for_leavers_;
+}
+
+/// A node with a deadline goes in any case, and the next checkpoint is under way by then.
+bool SaveTracker::keeps_leavers_waiting() const {
+  return roster_.vacated_await_save(tried_step_) ||
+         (has_checkpoint_on_leavers() && tried_step_ < step_for_leavers_ && !roster_.has_deadlines());
+}
+
 /// An announced step takes the place of the last, so it needs less room than a checkpoint. A save that cannot
 /// fit at all had better be one that can be dropped.
 SaveKind SaveTracker::kind_for_waiters() const {
@@ -167,7 +178,9 @@ SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
   if (is_due && affords_unnamed()) return unnamed_kind();
   if (has_too_many_rows() && (names_interval_ || save_ || schedule_.may_announce(time)))
     return unnamed_kind();
-  return roster_.vacated_await_save(tried_step_) ? kind_for_waiters() : SaveKind::none;
+  const bool is_for_leavers =
+      roster_.vacated_await_save(tried_step_) || (has_checkpoint_on_leavers() && time >= next_try_);
+  return is_for_leavers ? kind_for_waiters() : SaveKind::none;
 }
 
 void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,

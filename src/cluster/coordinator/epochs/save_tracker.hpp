@@ -88,6 +88,11 @@ class SaveTracker {
   bool affords_unnamed() const { return !names_interval_ || affords_checkpoint(); }
   /// Whether the state that they wait for has yet to be stored.
   bool keeps_newcomers_waiting() const;
+  /// The same for nodes that have no space left. No checkpoint is repaired, so one with copies on them is
+  /// replaced.
+  bool keeps_leavers_waiting() const;
+  /// Saves before `step` may have copies on nodes that are to leave.
+  void note_leavers(uint64_t step) { step_for_leavers_ = step; }
   /// Whether some node has recorded more rows than a save could copy in a few seconds. A node with notice has
   /// no time for more, so the steps wait if the last save is still under way.
   bool has_too_many_rows() const;
@@ -122,6 +127,7 @@ class SaveTracker {
   bool has_ample_room() const;
   bool has_room_for_save() const { return disk_room_bytes() >= likely_bytes(); }
   bool affords_checkpoint() const;
+  bool has_checkpoint_on_leavers() const;
   SaveKind kind_for_waiters() const;
   bool may_fill_a_disk(double largest_share) const;
   void take_over(const Adoption& adoption);
@@ -136,7 +142,8 @@ class SaveTracker {
 
   std::optional<Save> save_;
   uint64_t stored_step_, tried_step_, announced_step_;
-  Duration next_try_{}, pause_after_drop_{};  ///< for newcomers, whose checkpoint may be dropped
+  uint64_t step_for_leavers_ = 0;
+  Duration next_try_{}, pause_after_drop_{};  ///< of a checkpoint that was asked for
   bool logs_are_half_full_ = false;
   bool nodes_keep_too_much_ = false;  ///< and no announced save is planned
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made
