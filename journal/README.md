@@ -244,6 +244,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
 | [eased-tests.md](eased-tests.md) | A second review of the changed tests, and what was put back |
 | [calm-under-slow-nodes.md](calm-under-slow-nodes.md) | The balancer among slow nodes, and its strict tests |
+| [one-base-step.md](one-base-step.md) | What nodes keep for an adoption, and what bounds it |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
 | [rooms.md](rooms.md) | The layers that were taken out of `cli`, and what still knows of earlier releases |

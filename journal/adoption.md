@@ -64,6 +64,5 @@ On a shared machine of 32 cores with a load of 50 to 90.
 - A second break of one node's links within its term sets it aside, which is a rollback. It could be adopted and then drained.
 - An heir that is catching up is dropped with the epoch, and begins again.
 - A node that has seen steps withdrawn, as for a stop, is not adopted.
-- The coordinator's children repeat their agendas in each heartbeat until the epoch begins. With thousands of nodes and many moves since the last save, that is megabytes each.
 - Logs take memory that a step with many migrants might have used. They shrink only when the state grows.
-- When an heir takes over, its peers close their connections for copies to it. A repair that is on its way there then waits for its time-out, and once held a save up for 10 s.
+- When an heir is chosen, its peers close their connections for copies to it. A repair that is on its way there then waits for its time-out, and once held a save up for 10 s.

@@ -12,7 +12,7 @@ shards deleted, and plans the next checkpoint as usual. While the disks lack roo
 | Blocks wait until their chunks are freed, and a failed save frees none | `DroppableSave` frees them all, and tells of the failure once the last has come |
 | A save also ends a segment of recorded rows, which exist nowhere else | The segment is stored and listed without the state. If the *segment* fails, the epoch still ends, but the last checkpoint stays |
 | A halt needs its state | That checkpoint may not be dropped |
-| Newcomers wait for a checkpoint, and may bring the disk that is needed | They wait for a try, and not for its success |
+| Newcomers wait for a checkpoint, and may bring the disk that is needed | They waited for a try, and not for its success. [That broke P62](bugs/joiner-does-not-await-its-checkpoint.md) |
 | An order to delete spares all that began after its moment | The moment moves on to the dropped checkpoint |
 
 **A wrong guess.** We expected the flag "store no checkpoints" to go altogether. But disks may show room and yet hold only one more state. The announced step then fails until the checkpoint is given up,

@@ -692,3 +692,16 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |
+| [long-agenda-aborts-nodes.md](long-agenda-aborts-nodes.md) | One broken connection aborted the nodes of a long run |
+| [old-sums-are-dropped.md](old-sums-are-dropped.md) | A broken connection rolled a long run back |
+| [adoption-unpacks-all-sums.md](adoption-unpacks-all-sums.md) | An adoption took nodes past their memory limit |
+| [adoption-passes-for-a-join.md](adoption-passes-for-a-join.md) | A new coordinator took an adoption for a join |
+| [old-checkpoint-is-reported-again.md](old-checkpoint-is-reported-again.md) | An old checkpoint was reported to a new coordinator |
+| [joiner-does-not-await-its-checkpoint.md](joiner-does-not-await-its-checkpoint.md) | A joiner cost the steps before it came, if its checkpoint was slow or dropped |
+| [checkpoint-for-joiner-fills-tight-disks.md](checkpoint-for-joiner-fills-tight-disks.md) | A joiner's checkpoint took the room of the next save |
+| [adopted-fault-starts-no-checkpoints.md](adopted-fault-starts-no-checkpoints.md) | A fault that was adopted started no checkpoints |
+| [drain-leaves-checkpoint-behind.md](drain-leaves-checkpoint-behind.md) | A drain left the checkpoint behind |
+| [peers-hang-up-on-heirs-rows.md](peers-hang-up-on-heirs-rows.md) | Peers hung up on an heir's rows |
+| [heirs-rows-go-to-leavers.md](heirs-rows-go-to-leavers.md) | An heir stored its rows on nodes that were leaving |
+| [frames-pile-up-in-memory.md](frames-pile-up-in-memory.md) | Frames piled up in memory, and rolled the run back |
+| [rows-outlast-a-notice.md](rows-outlast-a-notice.md) | Copying recorded rows outlasted a notice |

@@ -21,3 +21,4 @@ The fixed limit does not cover the last seed as the release played it: it passes
 
 **Seed 100120920083 later failed again,** and showed a real fault. Three sound nodes idled for 1,260 s, since a join waits for a checkpoint, and each checkpoint's rows took minutes on the five that stepped.
 That checkpoint only guards the work from before the newcomer came. So a newcomer now waits for it as long as that work took, and 30 s at least, unless it has been set aside before. The run then ends after 1,125 s.
+[That broke P62, and was undone](joiner-does-not-await-its-checkpoint.md).

@@ -1,0 +1,11 @@
+# Frames piled up in memory, and rolled the run back
+
+An independent test at the system's limits found it in 0.4.0. A run recorded a frame in each step, faster than one node's disk took them. That node reached 389 of its 400 MiB, and the run rolled back for lack of memory.
+
+**Cause.** The recorder held back only a step's report. The node went on to the end of its plans, 20 steps or more.
+
+**Fix.** The node begins no step while more rows wait for its disk than one step's and a few megabytes. Reports are no longer held back. One step's rows may wait, so that a rare frame is still written beside the next steps.
+
+**Tests.** `KeptWork.RowsThatWaitForADiskHoldTheStepsUp`, and [the case](../../tests/cases/limits/recorded_frames_pile_up_and_roll_run_back.py).
+
+**Cost.** A short stall of a disk now holds the steps up sooner.
