@@ -100,7 +100,6 @@ class Participant {
   void survive(const wire::Begin& begin);
   void host_stand_in(const wire::Begin& begin);
   void drop_stand_in();
-  void report(StepReport report);
   void confirm_replay();
   void fail_replay(const std::string& text);
 
@@ -108,6 +107,7 @@ class Participant {
   void pass_begin_down(const wire::Begin& begin);
   void join_tree(const wire::Begin& begin);
   void change_topology(TopologyPtr next);
+  void forget_earlier_life(const Address& peer);
   void note_take_overs(const Topology& next);
   void begin_reports();
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
@@ -132,6 +132,7 @@ class Participant {
   StepperSettings settings_for(const wire::Begin& begin) const;
   void make_stepper(const wire::Begin& begin);
   void receive_frames();
+  ReplicasPtr replicas_for_rows() const;
   void make_recorder(uint64_t first_step, uint64_t of_epoch);
   void fill(Stepper& stepper, CheckpointStore::JobPtr& restoring, const wire::Begin& begin, uint32_t sharers);
   void restore_failed(const RestoreResult& result);
@@ -142,9 +143,11 @@ class Participant {
   void take_replicas(const wire::Plan& plan);
   void take_places(const wire::Plan& plan);
   void stop_tracing();
+  void allow_steps(Plan plan);
   void stepped(StepReport report);
   void lack_room(uint64_t step, const std::string& text);
   uint64_t save_memory_bytes() const;
+  uint64_t row_bytes_to_report() const;
   CheckpointStore::Saving& saving(uint64_t step);
   void snapshot_ended(uint64_t step);
   void finish_save();
@@ -177,8 +180,8 @@ class Participant {
   Duration save_ordered_at_ = services_.loop.now();
   std::set<uint64_t> key_steps_;  ///< its first, and those saved: the ones that a recovery could begin from
   std::optional<uint64_t>
-      replayed_step_;  ///< from which a lost node was replayed, until a later one is stored
-  std::optional<std::vector<StepReport>> unconfirmed_;  ///< only at that node's heir, until it is confirmed
+      replayed_step_;            ///< from which a lost node was replayed, until a later one is stored
+  bool is_unconfirmed_ = false;  ///< this is that node's heir, and its peers have yet to confirm its steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
@@ -194,6 +197,7 @@ class Participant {
   StepperId id_ = 0;
   Role role_ = Role::node;
   TopologyPtr topology_;
+  uint64_t nodes_since_ = 0;  ///< the first step of those nodes; an adoption moves that of the topology
   std::map<StepperId, Address> addresses_;         ///< of all who have been in one
   std::vector<wire::Plan> early_plans_;            ///< from a parent in a tree that is not known yet
   std::vector<wire::Report> early_reports_;        ///< the same from an heir's children
@@ -212,6 +216,7 @@ class Participant {
   uint64_t saves_ = 0;
   uint64_t earlier_unanswered_calls_ = services_.checkpoint_store.unanswered_calls();
   uint64_t through_step_ = 0;
+  uint64_t allowed_step_ = 0;  ///< the same, or less if steps have been withdrawn
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> single_steps_through_;
   bool restores_;  ///< its first state, for which no rule runs

@@ -75,7 +75,7 @@ class Epoch {
 
   // Nodes join and leave by the rest. See resizer.hpp.
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
-  void expect_newcomers(bool any, bool await_save = true);
+  void expect_newcomers(bool any);
   bool can_add_nodes() const;
   /// These nodes are to give up their space, and no others. Later saves put no copy on them, nor on those
   /// that are to go `with_space`.
@@ -93,7 +93,7 @@ class Epoch {
   bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
-  /// Whether all that those have recorded is stored. If not, it plans a save.
+  /// Whether all that those have recorded is stored, and no checkpoint needs them. If not, it plans a save.
   bool has_rows_of(const std::vector<std::string>& vacated);
   /// For these three, see HandOvers.
   StepperId add_heir(const std::string& of_node, const Replica& heir);
@@ -115,6 +115,7 @@ class Epoch {
   void add_to_map(const wire::Report::LoadReport& part);
   void check_memory(const wire::StepSum& sum);
   bool can_change_nodes() const;
+  bool allow_reports();
   bool add_news(wire::Plan& plan);
   void extend();
   void stamp(wire::Plan& plan);
@@ -137,7 +138,9 @@ class Epoch {
   StepMerger merger_;
   Ledger ledger_;
 
-  uint64_t plans_ = 0;  ///< that have been sent
+  uint64_t plans_ = 0;                       ///< that have been sent
+  uint64_t adopted_step_ = 0;                ///< through which earlier epochs had planned
+  std::optional<uint64_t> reports_through_;  ///< see wire::Plan
   double memory_bytes_ = 0;
   double halo_bytes_ = 0;  ///< of a recent step, for each node
   Duration last_progress_;

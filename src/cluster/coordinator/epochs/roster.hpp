@@ -32,15 +32,15 @@ class Roster {
   /// While newcomers are expected, they wait for a stored state of `step` or later. A second call names no
   /// later step.
   void expect_newcomers(uint64_t step) { step_for_newcomers_ = step_for_newcomers_.value_or(step); }
-  void let_newcomers_skip_save() { step_for_newcomers_ = 0; }
   void expect_no_newcomers() { step_for_newcomers_.reset(); }
   bool expects_newcomers() const { return step_for_newcomers_.has_value(); }
   /// A newcomer that fails ends the epoch. It must not cost the steps before it came, so those are stored
   /// first.
   bool newcomers_await_save(uint64_t stored_step) const { return stored_step < step_for_newcomers_; }
 
-  /// The first are to give up their space, and no others. The second are to go with theirs.
-  void set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
+  /// The first are to give up their space, and no others. The second are to go with theirs. Returns whether
+  /// any of them was to stay until now.
+  bool set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
   const std::set<NodeIndex>& leaving() const { return leaving_; }
   bool is_leaving(const std::string& name) const;
   /// A node that waits for its heir does not stay, even while the others cannot do without it.
@@ -59,6 +59,7 @@ class Roster {
   /// An heir is told only one topology.
   bool heirs_await_save() const { return hand_overs_.any_in(HandOver::Stage::awaits_plan) && !earlier_; }
   void note_deadlines(bool any) { has_deadlines_ = any; }
+  bool has_deadlines() const { return has_deadlines_; }
   /// Whether somebody is waiting for each save to end.
   bool hurries_saves() const { return has_deadlines_ || !hand_overs_.all().empty(); }
 
