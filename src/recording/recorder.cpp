@@ -92,7 +92,9 @@ void Recorder::add(uint64_t step, RecordedRows rows) {
   rows_.merge(std::move(rows));
   const uint64_t earlier_bytes = open_bytes();
   store(rows_.take_chunks(/*with_rest=*/false));
-  most_bytes_of_step_ = std::max(most_bytes_of_step_, open_bytes() - earlier_bytes);
+  const uint64_t bytes = open_bytes() - earlier_bytes;
+  most_bytes_of_step_ = std::max(most_bytes_of_step_, bytes);
+  usual_bytes_of_step_ = std::min(bytes, std::exchange(last_bytes_of_step_, bytes));
   save_ != nullptr && save_->step == step ? end_segment() : look_at_disk();
 }
 
@@ -133,11 +135,11 @@ void Recorder::store(std::vector<CompressedChunk> chunks) {
   for (CompressedChunk& chunk : chunks) {
     Part& part = open_part();
     const size_t bytes = chunk.bytes.size();
-    part.unwritten_bytes += bytes;
+    unwritten_bytes_ += bytes;
     part.bytes += bytes + sizeof(IndexEntry);
     part.bytes <= most_held_bytes_ ? part.chunks.push_back(chunk) : part.chunks.clear();
-    part.saving->add(std::move(chunk), [this, &part, bytes] {
-      part.unwritten_bytes -= bytes;
+    part.saving->add(std::move(chunk), [this, bytes] {
+      unwritten_bytes_ -= bytes;
       look_at_disk();
     });
   }
@@ -155,9 +157,10 @@ void Recorder::end_segment() {
   look_at_disk();
 }
 
+/// Each of two segments may hold its bound. A rare frame is written beside the steps that follow it.
 void Recorder::look_at_disk() {
-  const bool was_behind =
-      std::exchange(is_behind_, open_ && open_->unwritten_bytes > order_.memory_bytes + most_bytes_of_step_);
+  const uint64_t most_bytes = 2 * order_.memory_bytes + most_bytes_of_step_ - usual_bytes_of_step_;
+  const bool was_behind = std::exchange(is_behind_, unwritten_bytes_ > most_bytes);
   if (was_behind && !is_behind_) caught_up_();
 }
 

@@ -46,7 +46,7 @@ class Recorder {
 
   /// Of the open segment, which has no second copy until a save ends it.
   uint64_t open_bytes() const { return open_ ? open_->bytes : 0; }
-  /// Whether more rows wait for the disk than one step's and the bound on memory. The caller is to begin no
+  /// Whether more rows wait for the disk than a rare frame and the bound on memory. The caller is to begin no
   /// step meanwhile.
   bool is_behind() const { return is_behind_; }
 
@@ -54,7 +54,7 @@ class Recorder {
   class JointSave;
   struct Part {
     std::unique_ptr<CheckpointStore::Saving> saving;
-    uint64_t bytes = 0, unwritten_bytes = 0;
+    uint64_t bytes = 0;
     std::vector<CompressedChunk> chunks;  ///< all of them, while it is small
     std::optional<SaveResult> result;
     std::function<void()> ended;
@@ -77,8 +77,9 @@ class Recorder {
   std::vector<CompressedChunk> held_;  ///< of the last segment
   std::optional<uint64_t> added_step_;
   std::unique_ptr<Part> open_;
-  JointSave* save_ = nullptr;  ///< that will end the open segment
-  uint64_t most_bytes_of_step_ = 0;
+  JointSave* save_ = nullptr;     ///< that will end the open segment
+  uint64_t unwritten_bytes_ = 0;  ///< of the open segment and the last
+  uint64_t last_bytes_of_step_ = 0, most_bytes_of_step_ = 0, usual_bytes_of_step_ = 0;
   bool is_behind_ = false;
 };
 
