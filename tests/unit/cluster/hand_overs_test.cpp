@@ -209,7 +209,8 @@ TEST_F(Heirs, TwoNodesThatCannotDoWithoutOneHandItOver) {
 TEST_F(Heirs, TheNodeThatSavesTheGlobalValuesHandsOverBetweenSavesThatNeverPause) {
   RunDefinition definition = unbalanced(100'000);
   definition.set_save_every(1);
-  begin(2, definition);
+  definition.set_copies(4);
+  begin(4, definition);
   ASSERT_NE(&cluster->coordinator(), &cluster->machine(0)) << "the first node by name saves them";
   add_spare();
   start_draining({&cluster->machine(0)});

@@ -76,6 +76,32 @@ std::vector<uint32_t> hosts_of(const Survey& survey, const std::vector<const Mem
   return {};
 }
 
+/// Puts an heir in each empty place of `nodes`, or says why it cannot. A node that has come back keeps its
+/// own.
+std::string fill_places(std::vector<const Member*>& nodes, const Survey& survey,
+                        const wire::Topology& topology, const std::vector<const Member*>& candidates) {
+  std::vector<const Member*> free = candidates;
+  const std::set<const Member*> stepping(nodes.begin(), nodes.end());
+  std::erase_if(free, [&](const Member* member) { return stepping.contains(member) || member->leaving; });
+  const double needed_bytes = heirs_room_per_byte * survey.region_bytes;
+  const size_t too_small =
+      std::erase_if(free, [&](const Member* member) { return room_on(*member) < needed_bytes; });
+  for (const bool keeps_name : {true, false}) {
+    for (const uint32_t place : survey.lost) {
+      const auto heir = std::ranges::find_if(free, [&](const Member* member) {
+        return !keeps_name || member->name() == topology.replicas(static_cast<int>(place)).name();
+      });
+      if (nodes[place] != nullptr || heir == free.end()) continue;
+      nodes[place] = *heir;
+      free.erase(heir);
+    }
+  }
+  if (std::ranges::count(nodes, nullptr) == 0) return "";
+  if (too_small == 0) return "no machine has come to take a lost node's place";
+  return fmt::format("a machine that could take a lost node's place lacks room for {:.1f} MiB of state",
+                     mebibytes(needed_bytes));
+}
+
 /// The order was for other replicas. Its segment repeats no earlier one, since the lost node has taken its
 /// rows of that away.
 void amend(wire::Plan& order, uint32_t nodes) {
@@ -176,30 +202,12 @@ std::string Casting::cast(Adoption& adoption, const Facts& facts) {
     }
   }
 
-  std::vector<const Member*> free = facts.candidates;
-  const std::set<const Member*> stepping(nodes.begin(), nodes.end());
-  std::erase_if(free, [&](const Member* member) { return stepping.contains(member) || member->leaving; });
-  const double needed_bytes = heirs_room_per_byte * survey.region_bytes;
-  const size_t too_small =
-      std::erase_if(free, [&](const Member* member) { return room_on(*member) < needed_bytes; });
-  for (const bool keeps_name : {true, false}) {
-    for (const uint32_t place : survey.lost) {
-      const auto heir = std::ranges::find_if(free, [&](const Member* member) {
-        return !keeps_name || member->name() == topology.replicas(static_cast<int>(place)).name();
-      });
-      if (nodes[place] != nullptr || heir == free.end()) continue;
-      nodes[place] = *heir;
-      free.erase(heir);
-    }
-  }
-  if (std::ranges::count(nodes, nullptr) != 0) {
+  if (std::string lack = fill_places(nodes, survey, topology, facts.candidates); !lack.empty()) {
     const double steps = static_cast<double>(survey.reached_step - step) + steps_in_a_restore;
     time_for_heir_ = duration_cast<Duration>(
         std::min(longest_wait_for_heir_seconds, share_of_rollback_to_wait * steps * survey.step_seconds) *
         1s);
-    if (too_small == 0) return "no machine has come to take a lost node's place";
-    return fmt::format("a machine that could take a lost node's place lacks room for {:.1f} MiB of state",
-                       mebibytes(needed_bytes));
+    return lack;
   }
 
   std::vector<std::string> names;
