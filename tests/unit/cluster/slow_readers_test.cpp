@@ -81,15 +81,12 @@ TEST_F(HeldSave, OutlastsARestartOfEachNodeInTurn) {
 TEST_F(HeldSave, WhoseReaderEndsWhileThereIsNoCoordinatorHoldsNoForgetUp) {
   const uint64_t run = catalogue.run.id();
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
-  for (size_t one = 0; one < 4; ++one) {
-    for (size_t other = 0; other < one; ++other)
-      cluster.world.cut(cluster.machine(one), cluster.machine(other));
-  }
   sim::Machine& coordinator = cluster.coordinator();
+  cluster.world.store().available = false;
   coordinator.crash();
   reader.crash();
   cluster.world.run_for(2 * Hold::grace);
-  cluster.world.heal();
+  cluster.world.store().available = true;
   coordinator.start();
   EXPECT_FALSE(
       cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(run, done); }).refusal);
