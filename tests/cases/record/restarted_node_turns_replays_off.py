@@ -16,7 +16,7 @@ from _rig import CONTROL, NotSetUp, begun, follower, main, said, until
 
 def case(folder):
     words = ["--steps=100000", "--save-every=50000"]
-    c, watcher = begun(folder, 6, later=1, words=words, nap_us=5000, clocks=90, records=0)
+    c, watcher = begun(folder, 6, later=2, words=words, nap_us=5000, clocks=90, records=0)
 
     def await_checkpoints(count):
         marks = c.marks()
@@ -38,10 +38,12 @@ def case(folder):
     await_checkpoints(4 if CONTROL else 1)
     lose(second, restart=True)
     await_checkpoints(2)
-    c.start(7, spare=True)
+    c.start(7, spare=True)  # It fills the first lost node's place.
+    until(lambda: 7 in c.stepping(), 120, "sixth node")
+    c.start(8, spare=True)
     await_checkpoints(3)
-    if len(c.stepping()) != 5 or 7 not in c.states() or 7 in c.stepping():
-        raise NotSetUp("there are not five nodes and a spare")
+    if len(c.stepping()) != 6 or 8 not in c.states() or 8 in c.stepping():
+        raise NotSetUp("there are not six nodes and a spare")
     told = lose(third)
     text = f"five checkpoints after the last fault, a node was lost with a spare there: {told}"
     return text if any("begins at step" in line for line in told) else ("ok", text)

@@ -80,6 +80,7 @@ TEST_F(HeldSave, OutlastsARestartOfEachNodeInTurn) {
 
 TEST_F(HeldSave, WhoseReaderEndsWhileThereIsNoCoordinatorHoldsNoForgetUp) {
   const uint64_t run = catalogue.run.id();
+  go_on_for(5s);
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
   sim::Machine& coordinator = cluster.coordinator();
   cluster.world.store().available = false;
