@@ -6,6 +6,6 @@ An independent test of the cluster found it in 0.4.0. A run with `--save-every` 
 
 **Fix.** When a node begins to leave and the last stored state is a checkpoint, another is stored on the nodes that stay. The node waits for that try, unless it has a deadline.
 
-**Test.** `Checkpoints.AreStoredAgainBeforeTheirHoldersAreDrained`.
+**Tests.** `Checkpoints.AreStoredAgainBeforeTheirHoldersAreDrained`, and [the case](../../tests/cases/record/drain_leaves_checkpoint_behind.py).
 
 **Cost.** One checkpoint for each such drain.
