@@ -27,9 +27,7 @@ template <size_t count, class Rates>
 class OdeSteps {
  public:
   using State = std::array<double, count>;
-  struct Trial {
-    State change, error;
-  };
+  using Trial = OdeTrial<count>;
 
   /// `follows_traces` lets the tolerances of ratios and faint balances fall below the absolute one.
   OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance, bool follows_traces)
@@ -75,32 +73,21 @@ class OdeSteps {
   Trial explicit_step(double h) {
     const ExplicitStages<double, count> stages(slope(), h,
                                                [&](const State& change) { return rates_after(change); });
-    const State end = after(stages.change);
-    const State aims =
-        array_of<count>([&](size_t i) { return tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))); });
+    const State aims = array_of<count>([&](size_t i) { return tolerated_over(i, stages.change[i]); });
     const auto judged = stages.judge(aims, h);
-    stiff_trials_ += judged.stiffness > 2 ? 1 : 0;
-    return {stages.change, array_of<count>([&](size_t i) { return judged.shares[i] * aims[i]; })};
+    // An unstable sub-step can leave a balance that is narrower than the tolerance, so it is never taken.
+    const bool is_unsound = judged.stiffness > stable_limit && greatest_of(judged.shares) <= 1;
+    stiff_trials_ += is_unsound ? enough_stiff_trials : judged.stiffness > 2 ? 1 : 0;
+    return {stages.change, each([&](size_t i) { return (is_unsound ? 2 : judged.shares[i]) * aims[i]; })};
   }
 
-  /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
-  /// a decay is.
   [[gnu::noinline]] Trial implicit_step(double h) {
     const State f1 = slope();
-    Factors factors{matrix_at(f1, h)};
+    OdeFactors<count> factors{matrix_at(f1, h)};
     // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
-    if (!factors.eliminate_unless_growing()) return {{}, {std::numeric_limits<double>::infinity()}};
-    const State k1 = factors.solve(f1);
-    const State k2 = factors.solve(each([&](size_t i) { return f1[i] + 4 * k1[i] / h; }));
-    const State f3 = rates_after(each([&](size_t i) { return 2 * k1[i]; }));
-    const State k3 = factors.solve(each([&](size_t i) { return f3[i] + (k1[i] - k2[i]) / h; }));
-    const State rough = each([&](size_t i) { return 2 * k1[i] + k3[i]; });
-    const State f4 = rates_after(rough);
-    const State k4 =
-        factors.solve(each([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
-    const State change = each([&](size_t i) { return rough[i] + k4[i]; });
-    // The estimate k4 is usually a third of k3, but may vanish by chance.
-    Trial trial{change, each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+    if (!factors.eliminate_unless_growing()) return {{}, {infinity}};
+    Trial trial = implicit_trial(f1, h, factors, [&](const State& change) { return rates_after(change); });
+    const State change = trial.change;
     if (excess(trial) > 1) return trial;
     doubt_balances(trial, factors, h);
     for (const Narrow& narrow : narrows_) {
@@ -111,11 +98,9 @@ class OdeSteps {
       for (size_t i = 0; i < count; ++i)
         trial.error[i] = std::max(trial.error[i], std::abs(trial.change[i] - before[i]));
       if constexpr (has_bounds<Rates>) {
-        if (!way && leaves_bound(trial, own, h)) continue;
+        if (!way && leaves_balance(trial, own, h)) continue;
       }
-      if constexpr (HasRanges<Rates, State>) {
-        if (!way && lands_in_notch(trial, own, h)) continue;
-      }
+      if (!way && lands_in_notch(trial, own, h)) continue;
       trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(own, size_of(own)))));
     }
     return trial;
@@ -125,12 +110,10 @@ class OdeSteps {
 
   /// The worst error, over what is tolerated. It is infinite if any number is not finite.
   double excess(const Trial& trial) const {
-    const State end = after(trial.change);
     double worst = 0;
     for (size_t i = 0; i < count; ++i) {
-      if (!std::isfinite(end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
-      worst = std::max(worst,
-                       std::abs(trial.error[i]) / tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))));
+      if (!std::isfinite(y_[i] + trial.change[i] + trial.error[i])) return infinity;
+      worst = std::max(worst, std::abs(trial.error[i]) / tolerated_over(i, trial.change[i]));
     }
     return worst;
   }
@@ -157,25 +140,26 @@ class OdeSteps {
     return least;
   }
 
-  /// A variable can reach a bound and turn back between two stages, and would then not be held there. If one
-  /// turns in this trial, and its first rate could take it to a bound, this gives the time of the turn;
-  /// otherwise `h`. A stiff rate can seem to turn where the variable hardly moves, so that is tried first.
+  /// A bound holds a variable only until its rate turns, whether it rests there or only brushes it. If that
+  /// happens within this trial, this gives the time of the turn; otherwise `h`.
   double time_to_turn(const Trial& trial, double h, bool is_explicit) {
+    double share = 1;
     if constexpr (has_bounds<Rates>) {
-      const State first = slope();
       std::optional<State> last;
       for (size_t i = 0; i < count; ++i) {
-        const double slack = tolerated(i, std::abs(y_[i]));
-        if (!(rates_.trespass(i, y_[i] + h * first[i]) > slack)) continue;
+        const double change = trial.change[i], reach = std::abs(h * slope_[i]) + std::abs(change);
+        const auto depth_after = [&](double way) {
+          return is_held_[i] ? infinity : rates_.trespass(i, y_[i] + way);
+        };
+        if (!rates_.has_room(i) || !(std::max(depth_after(reach), depth_after(-reach)) > 0)) continue;
         if (!last) last = rates_after(trial.change);
-        if (!(first[i] * (*last)[i] < 0)) continue;
-        const double turn = h * (first[i] / (first[i] - (*last)[i])), way = first[i] > 0 ? 1 : -1;
-        const Trial part = is_explicit ? explicit_step(turn) : implicit_step(turn);
-        if (excess(part) > 1 || way * part.change[i] > std::max(way * trial.change[i], 0.0) + slack)
-          return turn;
+        // A stiff variable's rate says little of where it is heading.
+        const double trust = is_explicit ? 1 : 1 / (1 + h * std::abs(own_slopes_[i]));
+        const Course course(change, trust * (h * slope_[i] - change), trust * (h * (*last)[i] - change));
+        share = std::min(share, course.share_to_turn(depth_after, tolerated(i, std::abs(y_[i]))));
       }
     }
-    return h;
+    return h * share;
   }
 
   /// Whether the straight line to the trial's end passes a spike, or takes a variable to where its own move
@@ -185,8 +169,11 @@ class OdeSteps {
     const auto part = [&](double share) {
       return array_of<count>([&](size_t i) { return share * trial.change[i]; });
     };
-    const State noise =
-        each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
+    const State noise = each([&](size_t i) {
+      // At a faint balance of a root, the terms that cancel are far larger than the Jacobian shows.
+      const double faint = absolute_[i] < tolerance_.absolute ? std::abs(own_slopes_[i] * y_[i]) : 0;
+      return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i] + 0x1p-46 * faint;
+    });
     // A rate that subtracts large numbers has more rounding error than the Jacobian shows. But no leap
     // matters that could not move its variable by a thousandth of the tolerance, in all the time that it has.
     const State harmless = each([&](size_t i) {
@@ -194,10 +181,13 @@ class OdeSteps {
     });
     RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise, harmless);
     bool is_too_far = way.has_spike() || lands_too_far(trial, noise, harmless);
-    if constexpr (HasRanges<Rates, State>)
-      is_too_far = is_too_far || ranges_along(trial).passes_dip(has_overshot_, noise);
+    const auto are_suspect =
+        array_of<count>([&](size_t i) { return has_overshot_ || way.sags(i) || way.is_abrupt(i); });
+    const Dip dip = is_too_far ? Dip::none : ranges_along(trial).dip(are_suspect, noise);
+    if (dip == Dip::unknown) return true;
+    is_too_far |= dip == Dip::found;
     for (size_t i = 0; i < count && !is_too_far; ++i) {
-      if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
+      if (is_held_[i] || !way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
       const State others =
           each([&](size_t j) { return j != i && trial.change[j] * slope_[j] > 0 ? trial.change[j] : 0; });
       is_too_far = rates_after(others)[i] * slope_[i] > 0;
@@ -207,7 +197,7 @@ class OdeSteps {
   }
 
   RangesOnWay<count, Rates> ranges_along(const Trial& trial) const {
-    return {rates_, y_, after(trial.change)};
+    return {rates_, y_, after(trial.change), absolute_};
   }
 
   /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
@@ -216,14 +206,17 @@ class OdeSteps {
   /// After that, no Jacobian does.
   bool has_overshot() const { return has_overshot_; }
   /// Whether explicit sub-steps are kept short by their stability, and not by their error.
-  bool is_stiff() const { return stiff_trials_ >= 15; }
+  bool is_stiff() const { return stiff_trials_ >= enough_stiff_trials; }
 
   void accept(const Trial& trial) {
-    const State end = after(trial.change);
+    const State start = y_, end = after(trial.change);
+    y_ = each([&](size_t i) { return is_past_zero(i, end[i]) ? 0 : end[i]; });
+    const auto bridged = [&](const State& at) { return rates_at(at); };
     for (size_t i = 0; i < count; ++i) {
-      const bool lands = is_past_zero(i, end[i]);
-      carried_[i] = lands ? 0 : (carried_[i] + trial.change[i]) - (end[i] - y_[i]);
-      y_[i] = lands ? 0 : end[i];
+      if (std::abs(y_[i]) < std::min(std::abs(start[i]), next_to_hole) && !ratios_.has(i))
+        y_[i] = clear_of_hole(rates_, bridged, y_, i, start[i]);
+      const bool is_put = y_[i] != end[i] || is_held_[i];
+      carried_[i] = is_put ? 0 : (carried_[i] + trial.change[i]) - (end[i] - start[i]);
       if constexpr (has_bounds<Rates>) {
         if (rates_.settle(i, y_[i])) carried_[i] = 0, holes_[i] = hole_for(i);
       }
@@ -234,7 +227,7 @@ class OdeSteps {
  private:
   using Matrix = std::array<State, count>;
   using Narrow = NarrowVariable<count>;
-  using Factors = OdeFactors<count>;
+  static constexpr int enough_stiff_trials = 15;
 
   /// `accept` puts a variable that ends just past 0 back on it. That can take another one over its pole.
   bool lands_too_far(const Trial& trial, const State& noise, const State& harmless) const {
@@ -257,7 +250,7 @@ class OdeSteps {
 
   /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
   /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
-  void doubt_balances(Trial& trial, const Factors& factors, double h) const {
+  void doubt_balances(Trial& trial, const OdeFactors<count>& factors, double h) const {
     const auto imbalance_at = [&](const State& shift) {
       const State rates = rates_after(each([&](size_t i) { return trial.change[i] + shift[i]; }));
       return each([&](size_t i) { return rates[i] - (trial.change[i] + 2 * shift[i]) / h; });
@@ -279,22 +272,20 @@ class OdeSteps {
     }
   }
 
-  /// The copy out of this stalls the processor, so what runs for each sample uses `array_of`. That would be
-  /// slow to compile for all.
-  static State each(const auto& value_of) {
-    State state{};
-    for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
-    return state;
+  static State each(const auto& value_of) { return state_of<count>(value_of); }
+  double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
+  double tolerated_over(size_t i, double change) const {
+    return tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change)));
   }
 
-  double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
-
+  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
   double hole_for(size_t i) const { return y_[i] == 0 ? 0 : tolerance_.absolute + 0x1p-30 * std::abs(y_[i]); }
 
   [[gnu::noinline]] State rates_at(const State& state) const {
     for (size_t i = 0; i < count; ++i) {
       if (!(std::abs(state[i]) < holes_[i])) continue;
-      if (const std::optional<State> bridged = bridge_hole(rates_, state, i, holes_[i])) return *bridged;
+      if (const std::optional<State> bridged = bridge_hole(rates_, state, i, tolerance_.absolute, holes_[i]))
+        return *bridged;
     }
     const State rates = rates_(state);
     return array_of<count>(
@@ -302,7 +293,11 @@ class OdeSteps {
   }
 
   const State& slope() {
-    if (!std::exchange(has_slope_, true)) slope_ = rates_at(y_);
+    if (std::exchange(has_slope_, true)) return slope_;
+    slope_ = rates_at(y_);
+    if constexpr (has_bounds<Rates>) {
+      for (size_t i = 0; i < count; ++i) is_held_[i] = rates_.presses(i, y_[i], slope_[i]);
+    }
     return slope_;
   }
 
@@ -313,17 +308,21 @@ class OdeSteps {
   }
 
   State after(const State& change) const {
-    return array_of<count>([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
+    return array_of<count>([&](size_t i) { return is_held_[i] ? y_[i] : y_[i] + (carried_[i] + change[i]); });
   }
 
   /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
-  /// in.
+  /// in, or else a number next to it.
   [[gnu::noinline]] State plain_rates_after(const State& change) const {
-    const State stage = after(change), rates = rates_at(stage);
-    if (!has_nan(rates)) return rates;
-    const State raised = each([&](size_t i) { return y_[i] >= 0 && stage[i] < 0 ? 0 : stage[i]; });
-    const State at_zero = rates_at(raised);
-    return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
+    const State stage = after(change);
+    State rates = rates_at(stage);
+    for (const double floor : {0.0, next_to_hole}) {
+      if (!has_nan(rates)) break;
+      const State raised = rates_at(
+          each([&](size_t i) { return y_[i] >= 0 && stage[i] <= 0 ? std::min(floor, y_[i]) : stage[i]; }));
+      rates = each([&](size_t i) { return std::isnan(rates[i]) ? raised[i] : rates[i]; });
+    }
+    return rates;
   }
 
   /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
@@ -333,15 +332,19 @@ class OdeSteps {
                                         State& change) const {
     const size_t own = narrow.variable;
     const double reach = 16 * tolerated(own, std::abs(y_[own]));
-    // Behind a pole the rate leads outwards again, and its fall to 0 at a bound would pass for the balance.
-    // So that counts only if the variable rests at the bound, and has no balance before it.
+    // Behind a pole the rate leads outwards again. So the search goes as far as a bound only if the variable
+    // rests there, and has no balance before it.
     if constexpr (has_bounds<Rates>) {
       const double room = -std::max(rates_.trespass(own, y_[own]), rates_.trespass(own, after(change)[own]));
       const auto way =
           room > 0 ? move_within(std::min(reach, room), narrow, rate, slack, change) : std::nullopt;
       if (way || room > absolute_[own] / 1024) return way;
     }
-    return move_within(reach, narrow, rate, slack, change);
+    // A notch with level sides shows only on a way that is not far longer than it.
+    const std::optional<double> way = move_within(reach, narrow, rate, slack, change);
+    const double near = 16 * narrow.column.nudge;
+    const bool may_be_notch = near < reach && near > 0x1p-42 * std::abs(y_[own]);
+    return way || !may_be_notch ? way : move_within(near, narrow, rate, slack, change);
   }
 
   [[gnu::noinline]] std::optional<double> move_within(double reach, const Narrow& narrow, double rate,
@@ -368,17 +371,21 @@ class OdeSteps {
     return (*share - here) * reach;
   }
 
-  /// A variable rests beside its bound, and then its rate turns inwards. The Jacobian still has the steep
-  /// slope there, and would hold it for ever. So the trial ends a little inside, if the rate leads on from
-  /// there.
-  bool leaves_bound(Trial& trial, size_t own, double h) const {
-    State change = trial.change;
-    change[own] = absolute_[own] / 1024;
-    if (!rates_.is_from_bound(own) || y_[own] > change[own]) return false;
-    const State rates = plain_rates_after(change);
-    if (!(rates[own] > 0)) return false;
-    end_at(change, rates, h, trial);
-    return true;
+  /// A variable rests beside its bound, and then its balance goes. The Jacobian still has the steep slope
+  /// there, and would hold it for ever. So the trial ends a little inside, or on the bound, if the rate leads
+  /// on that way.
+  bool leaves_balance(Trial& trial, size_t own, double h) const {
+    const double inside = absolute_[own] / 1024;
+    if (!rates_.is_from_bound(own) || y_[own] > inside) return false;
+    for (const double move : {inside, -(y_[own] + carried_[own])}) {
+      State change = trial.change;
+      change[own] = move;
+      const State rates = plain_rates_after(change);
+      if (!(move > 0 ? rates[own] > 0 : rates[own] <= 0)) continue;
+      end_at(change, rates, h, trial);
+      return true;
+    }
+    return false;
   }
 
   /// At the tip of a notch the rate only touches 0, which is no balance. So the trial ends on the tip.
@@ -421,6 +428,10 @@ class OdeSteps {
     narrows_.clear();
     const bool is_careful = std::exchange(is_rough_, false) || has_overshot_;
     for (size_t column = 0; column < count; ++column) {
+      if (is_held_[column]) {
+        matrix[column][column] = 2 / h, relaxation_[column] = own_slopes_[column] = 0;
+        continue;
+      }
       const auto smooth = Slopes<count>::if_smooth(size_of(column), y_[column], column, rates, h,
                                                    [&](double value) { return rates_with(column, value); });
       const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
@@ -429,6 +440,7 @@ class OdeSteps {
       relaxation_[column] = is_careful && !is_narrow && found.nudge >= tolerated(column, std::abs(y_[column]))
                                 ? -found.slopes[column]
                                 : 0;
+      own_slopes_[column] = found.slopes[column];
       if (is_narrow) narrows_.push_back({column, found});
       for (size_t row = 0; row < count; ++row) {
         matrix[row][column] = -found.slopes[row];
@@ -450,8 +462,6 @@ class OdeSteps {
     return !(std::abs(wide.slopes[own] - slope) + wide.bends[own] < std::abs(slope) / 64);
   }
 
-  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
-
   State rates_with(size_t i, double value) const {
     State nudged = y_;
     nudged[i] = value;
@@ -467,16 +477,18 @@ class OdeSteps {
   }
 
   State& y_;
-  State
-      carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
-  State slope_{};  ///< the rates at `y_`, if `has_slope_`
-  State noise_{};  ///< their rounding error, as the last Jacobian shows it
+  State carried_{};     ///< what rounding has left out of `y_`, so that any sub-step moves a clock
+  State slope_{};       ///< the rates at `y_`, if `has_slope_`
+  State noise_{};       ///< their rounding error, as the last Jacobian shows it
   State relaxation_{};  ///< likewise: how fast each returns to its balance, if its rate is straight there
+  State own_slopes_{};  ///< likewise: its diagonal
   std::vector<Narrow> narrows_;  ///< likewise
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance
   Ratios<count> ratios_;
   std::array<bool, count> rests_{};  ///< see Ratios::least_size
+  /// On a bound for the whole sub-step. Its change is what the bound takes away, and has an error like any.
+  std::array<bool, count> is_held_{};
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
   bool follows_traces_, has_found_ratio_ = false;
   int stiff_trials_ = 0;

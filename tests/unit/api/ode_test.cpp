@@ -144,20 +144,42 @@ TEST(Integrate, APoleMayBeNarrowerThanTheGapBetweenTwoDoubles) {
 }
 
 /// Hill's function has no pole, but falls to 0 at the total and rises again beyond it.
-TEST(Integrate, ANarrowDipIsNotPassed) {
-  for_many_settings([](auto power) {
-    for (const int exponent : {2, 4}) {
-      const double half = power(-14.0 / exponent, -2), duration = power(0.3, 1.5);
-      std::array state{power(-2, -0.3)};
-      for (int step = 0; step < 3; ++step) {
-        integrate(state, duration, [&](const auto& y) {
-          const double bound = std::pow((1 - y[0]) / half, exponent);
-          return std::array{bound / (1 + bound) - 0.5};
-        });
-      }
-      EXPECT_NEAR(state[0], 1 - half, 1e-4) << half;
+void check_narrow_dips(auto power) {
+  for (const int exponent : {2, 4}) {
+    const double half = power(-14.0 / exponent, -2), duration = power(0.3, 1.5);
+    std::array state{power(-2, -0.3)};
+    for (int step = 0; step < 3; ++step) {
+      integrate(state, duration, [&](const auto& y) {
+        const double bound = std::pow((1 - y[0]) / half, exponent);
+        return std::array{bound / (1 + bound) - 0.5};
+      });
     }
-  });
+    EXPECT_NEAR(state[0], 1 - half, 1e-4) << half;
+  }
+}
+
+TEST(Integrate, ANarrowDipIsNotPassed) {
+  for_many_settings([](auto power) { check_narrow_dips(power); });
+}
+
+/// With this seed, a difference by which the search judges its way vanishes by chance.
+TEST(Integrate, ADipIsNotPassedBecauseOneStretchSeemsSmooth) {
+  Random dice({2229, 0}, 0);
+  check_narrow_dips([&](double low, double high) { return std::pow(10, dice.uniform(low, high)); });
+}
+
+TEST(Integrate, ADipIsNotPassedFromAnyStartThoughItsTraceIsOnlyJustAboveTheLimit) {
+  int passed = 0;
+  for (int first = 0; first < 1000; ++first) {
+    std::array state{first / 2000.0};
+    integrate(state, 4 + first % 31, [](const auto& y) {
+      const double bound = (1 - y[0]) * (1 - y[0]) / 1.1e-14;
+      return std::array{bound / (1 + bound) - 0.5};
+    });
+    passed += state[0] > 1 ? 1 : 0;
+  }
+  ASSERT_GT(passed, 0) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: " << passed << " of 1000 pass it";
 }
 
 /// Only within 1 / rate of 1 is the rate negative. Beyond that the variable would run away.
@@ -168,6 +190,16 @@ TEST(Integrate, ANotchIsNotPassed) {
     for (int step = 0; step < 3; ++step)
       integrate(state, duration, [&](const auto& y) { return std::array{rate * std::abs(1 - y[0]) - y[0]}; });
     EXPECT_NEAR(state[0], 1, 1e-5) << rate;
+  });
+}
+
+TEST(Integrate, ANotchWhoseFlanksShowIsNotPassedThoughItsRateOnlyTouchesZero) {
+  for_some_settings([](auto power) {
+    const double half = power(-9, -4);
+    std::array state{power(-2, -0.1)};
+    integrate(state, power(0.5, 1),
+              [&](const auto& y) { return std::array{std::abs(1 - y[0]) / (half + std::abs(1 - y[0]))}; });
+    EXPECT_NEAR(state[0], 1, 1e-9) << half;
   });
 }
 
@@ -358,6 +390,25 @@ TEST(Integrate, AFastDecayMayFeedAPowerThatIsNotWhole) {
     }
     EXPECT_TRUE(state[0] >= 0 && state[0] < 1e-9);
     EXPECT_NEAR(state[1], 1 / exponent, 2e-4);
+  });
+}
+
+/// As in Python, where no rate has a value if one divides by zero.
+TEST(Integrate, ASignalFadesWithoutReachingAZeroAtWhichTheRatesHaveNoValue) {
+  for_some_settings([](auto power) {
+    const double decay = power(0, 4), half = power(-4, 0);
+    const auto rates = [&](const auto& y) {
+      if (y[0] == 0) return std::array<double, 3>{NAN, NAN, NAN};
+      const double active = 1 / (1 + half / y[0]);
+      return std::array{-decay * y[0], decay * active, active - y[2]};
+    };
+    std::array free{1.0, 0.0, 0.0}, bounded = free;
+    for (int step = 0; step < 60; ++step) {
+      integrate(free, 1, rates);
+      integrate(bounded, 1, rates, std::array{Bounds{.lower = 0}, Bounds{}, Bounds{}});
+      for (const auto& state : {free, bounded}) ASSERT_TRUE(state[0] > 0 && state[2] >= 0) << step;
+    }
+    for (const auto& state : {free, bounded}) EXPECT_NEAR(state[1] / std::log1p(1 / half), 1, 1e-4);
   });
 }
 

@@ -2,15 +2,25 @@
 
 from __future__ import annotations
 
+import hashlib
 import re
 import sys
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import ModelError, Whole, fields_of, is_enum, read_classes_anew, refuse_class
+from halosim.lang.fields import (
+    ModelError,
+    Whole,
+    fields_of,
+    is_enum,
+    missed_by_search,
+    read_classes_anew,
+    refuse_class,
+)
 from halosim.lang.images import Image
 from halosim.lang.model import Model, Plot, Table, parameters_of
 from halosim.lang.translator import attributes, calls, lanes_form, structs
@@ -22,12 +32,16 @@ from halosim.lang.translator.values import Place, Receiver, Rows
 from halosim.lang.world import World
 
 RECURSION_LIMIT = 10_000  # each level of the user's nesting takes some tens of the translator's
+ONE_AT_A_TIME = threading.RLock()  # so that the limit which is put back is the user's
 
 
 @dataclass(frozen=True)
 class Translation:
     name: str
     cpp: str  # it ends with the Python, and depends on no path
+    meaning: (
+        int  # a hash of the C++, in which the names of files, their lines and their comments do not count
+    )
     files: dict[str, str]  # the text of each Python file that went into it
     messages: tuple[type, ...]  # in the order that numbers them
     notes: tuple[str, ...]  # for the user
@@ -46,21 +60,28 @@ def translate(model: type[Model]) -> Translation:
         refuse_class(model, "", "begin the name of the model's class with a capital letter")
     if callable(getattr(model, "step", None)):
         refuse_class(model, "step", "halo calls only the `step` of each agent: move this there, or rename it")
-    read_classes_anew()
-    limit = sys.getrecursionlimit()
-    sys.setrecursionlimit(max(limit, RECURSION_LIMIT))
-    try:
-        t = Context(model)
-        text = whole_file(t)
-    finally:
-        sys.setrecursionlimit(limit)
-    if t.has_numpy and t.unlike_numpy:
-        raise ModelError(
-            f"{t.unlike_numpy}the model has NumPy constants, which may reach this line. NumPy adds bools as "
-            "`or`, and its ints end at 2**63: write int(x) for a bool, or convert those with .tolist()"
-        )
+    with ONE_AT_A_TIME:
+        read_classes_anew()
+        limit = sys.getrecursionlimit()
+        sys.setrecursionlimit(max(limit, RECURSION_LIMIT))
+        try:
+            mixed_members: set[str] = set()
+            text = whole_file(t := Context(model, mixed_members))
+            while t.mixed_members != mixed_members:
+                text = whole_file(t := Context(model, mixed_members := t.mixed_members))
+        finally:
+            sys.setrecursionlimit(limit)
+    python = [commented(source.label, source.text) for source in t.sources.files.values()]
     files = {file: source.text for file, source in t.sources.files.items()}
-    return Translation(model.__name__, text, files, messages_of(t), tuple(t.notes))
+    return Translation(
+        model.__name__, "\n".join([text, *python]), meaning_of(t, text), files, messages_of(t), tuple(t.notes)
+    )
+
+
+def meaning_of(t: Context, cpp: str) -> int:
+    labels = "|".join(re.escape(quoted(source.label)[:-1]) for source in t.sources.files.values())
+    bare = re.sub(rf"^#line .*\n|(?:(?<=at = )|(?<=py::fail\())(?:{labels}):\d+", "", cpp, flags=re.MULTILINE)
+    return int.from_bytes(hashlib.sha256(bare.encode()).digest()[:8], "little")
 
 
 def messages_of(t: Context) -> tuple[type, ...]:
@@ -73,6 +94,7 @@ def translated(t: Context, phase: Phase, owner: Any, name: str, *arguments: Any)
         return body
     t.phase, t.records = phase, Group()
     body.append(t.records)
+    t.emitted.clear()
     with t.inside(body):
         try:
             calls.inline(t, calls.closure_of(t, function), arguments, {})
@@ -155,6 +177,9 @@ def whole_file(t: Context) -> str:
     kinds, messages = list(map(t.names.of, model.kinds)), messages_of(t)
     if len({each.__name__ for each in messages}) != len(messages):
         refuse_class(model, "", "give each of this model's classes of message a name of its own")
+    for read, traceback in t.inboxes.items():
+        if missed := missed_by_search(read, messages):
+            raise ModelError(traceback + missed)
     first = "".join(f"\n    world.message<{t.names.of(each)}>();" for each in messages)
     variables = [f"  {t.names.type(type_)} {name}{{}};" for name, type_ in t.member_types.items()]
     variables += [f"  {type_} {name} = {value};" for (type_, value), name in t.constants.items()]
@@ -177,16 +202,18 @@ def whole_file(t: Context) -> str:
             *(f"#include <halo/{each}.hpp>" for each in sorted(t.headers)),
             "#define PY_ON_LANES" * has_lanes,
             (Path(__file__).parent / "support.hpp").read_text(),
+            *[(Path(__file__).parent / "wide.hpp").read_text()]
+            * any("py::wide::" in each for each in members),
             f"namespace model {{\n#undef {model.__name__}",
             *(f"struct {kind};" for kind in kinds),
             *defined.values(),
+            *(f"constexpr auto {name} = {table};" for table, name in t.tables.items()),
             f"struct {model.__name__} {{",
             "  double radius = 0;",
             *variables,
             f"  void parameters([[maybe_unused]] halo::Parameters& list) {{\n{parameters}  }}",
             *members,
             f"}};\nHALO_MODEL({', '.join([model.__name__, *kinds])})\n}}  // namespace model",
-            *(commented(source.label, source.text) for source in t.sources.files.values()),
         ]
     )
 
