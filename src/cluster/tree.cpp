@@ -23,6 +23,7 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   add_split(*sum.mutable_seconds(), part.seconds());
   sum.set_fullest(std::max(sum.fullest(), part.fullest()));
   sum.set_logs_are_half_full(sum.logs_are_half_full() || part.logs_are_half_full());
+  sum.set_row_bytes(std::max(sum.row_bytes(), part.row_bytes()));
   if (!part.globals().empty()) sum.set_globals(part.globals());
   sum.set_window_compute(sum.window_compute() + part.window_compute());
   sum.set_window_slowest(std::max(sum.window_slowest(), part.window_slowest()));
@@ -42,6 +43,11 @@ std::vector<NodeIndex> children_of(std::optional<NodeIndex> node, uint32_t nodes
     children.push_back(static_cast<NodeIndex>(child));
   }
   return children;
+}
+
+StepTotal unpack(const World& world, const wire::StepSum& sum) {
+  Reader in(view_of(sum.observations()));
+  return {sum, Observations::read(world, in), sum.ByteSizeLong()};
 }
 
 StepMerger::StepMerger(const World& world, uint64_t first_step, const std::vector<NodeIndex>& sources)
@@ -66,16 +72,14 @@ void StepMerger::add(NodeIndex source, StepTotal step) {
   if (const auto total = steps_.find(number); total != steps_.end()) {
     merge(total->second.sum, step.sum);
     total->second.observations.merge(step.observations);
+    total->second.packed_bytes = std::max(total->second.packed_bytes, step.packed_bytes);
   } else {
     steps_.emplace(number, std::move(step));
   }
 }
 
 void StepMerger::add(const wire::Report& report) {
-  for (const wire::StepSum& sum : report.steps()) {
-    Reader in(view_of(sum.observations()));
-    add(report.sender(), {sum, Observations::read(world_, in)});
-  }
+  for (const wire::StepSum& sum : report.steps()) add(report.sender(), unpack(world_, sum));
 }
 
 size_t StepMerger::complete_steps() const {

@@ -73,25 +73,29 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
 };
 
 Recorder::Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes,
-                   CheckpointStore::Done<std::string> failed)
+                   CheckpointStore::Done<std::string> failed, std::function<void()> caught_up)
     : store_(store),
       plan_(std::move(plan)),
       order_(std::move(first)),
       rows_(plan_.get()),
       most_held_bytes_(most_held_bytes),
-      failed_(std::move(failed)) {
+      failed_(std::move(failed)),
+      caught_up_(std::move(caught_up)) {
   order_.id.is_recording = true;
   order_.model = plan_ ? plan_->model : nullptr;
   order_.most_shards = 1;  // Segments are all kept, and the coordinator indexes every shard.
 }
 
-void Recorder::add(uint64_t step, RecordedRows rows, std::function<void()> taken) {
-  if (!plan_ || step < order_.id.step) return taken();
+void Recorder::add(uint64_t step, RecordedRows rows) {
+  if (!plan_ || step < order_.id.step) return;
   added_step_ = step;
   rows_.merge(std::move(rows));
+  const uint64_t earlier_bytes = open_bytes();
   store(rows_.take_chunks(/*with_rest=*/false));
-  waiting_.push_back(std::move(taken));
-  save_ != nullptr && save_->step == step ? end_segment() : release();
+  const uint64_t bytes = open_bytes() - earlier_bytes;
+  most_bytes_of_step_ = std::max(most_bytes_of_step_, bytes);
+  usual_bytes_of_step_ = std::min(bytes, std::exchange(last_bytes_of_step_, bytes));
+  save_ != nullptr && save_->step == step ? end_segment() : look_at_disk();
 }
 
 std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, bool repeats, bool may_drop,
@@ -131,12 +135,12 @@ void Recorder::store(std::vector<CompressedChunk> chunks) {
   for (CompressedChunk& chunk : chunks) {
     Part& part = open_part();
     const size_t bytes = chunk.bytes.size();
-    part.unwritten_bytes += bytes;
+    unwritten_bytes_ += bytes;
     part.bytes += bytes + sizeof(IndexEntry);
     part.bytes <= most_held_bytes_ ? part.chunks.push_back(chunk) : part.chunks.clear();
-    part.saving->add(std::move(chunk), [this, &part, bytes] {
-      part.unwritten_bytes -= bytes;
-      release();
+    part.saving->add(std::move(chunk), [this, bytes] {
+      unwritten_bytes_ -= bytes;
+      look_at_disk();
     });
   }
 }
@@ -150,12 +154,14 @@ void Recorder::end_segment() {
   order_.beside.clear();
   order_.id.epoch = save_->epoch;
   std::exchange(save_, nullptr)->take(std::move(open_));
-  release();
+  look_at_disk();
 }
 
-void Recorder::release() {
-  if (open_ && open_->unwritten_bytes > order_.memory_bytes) return;
-  for (const std::function<void()>& taken : std::exchange(waiting_, {})) taken();
+/// Each of two segments may hold its bound. A rare frame is written beside the steps that follow it.
+void Recorder::look_at_disk() {
+  const uint64_t most_bytes = 2 * order_.memory_bytes + most_bytes_of_step_ - usual_bytes_of_step_;
+  const bool was_behind = std::exchange(is_behind_, unwritten_bytes_ > most_bytes);
+  if (was_behind && !is_behind_) caught_up_();
 }
 
 }  // namespace halo

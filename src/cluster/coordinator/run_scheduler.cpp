@@ -1,5 +1,6 @@
 #include "cluster/coordinator/run_scheduler.hpp"
 
+#include "cluster/coordinator/suspects/slow_links.hpp"
 #include "cluster/timeline.hpp"
 #include "cluster/upgrades.hpp"
 
@@ -25,6 +26,7 @@ std::set<std::string> RunScheduler::damaging_nodes() const {
 }
 
 void RunScheduler::advance() {
+  disputes_.store();
   if (job_) watch_members();
   if (!job_ && context_.registry.idle()) pass_unknown_epochs();
   if (job_ ? epoch_->reached_step().has_value() : !context_.registry.active_run())
@@ -100,6 +102,9 @@ void RunScheduler::watch_speeds() {
   const Duration now = context_.services.loop.now();
   if (now < next_look_at_speeds_) return;
   next_look_at_speeds_ = now + std::ssize(membership.members()) * 500us;
+  if (epoch_->halo_bytes_a_second() && !membership.suspects().all(Suspect::slow_link).empty())
+    review_slow_links(context_.services, membership, epoch_->roster().names(),
+                      *epoch_->halo_bytes_a_second());
   const double own_round_trip = membership.own_round_trip_seconds();
   std::vector<SlowNodes::Pace> paces;
   for (const auto& [name, member] : membership.members()) {
@@ -177,6 +182,7 @@ void RunScheduler::receive(const wire::Report& report) {
 
 void RunScheduler::faulty(const Member& member) {
   run_job_.note_death(member);
+  if (disputes_.note(member)) context_.changed();
   if (!epoch_ || member.latest.epoch() != epoch_->number()) return;
   for (const wire::HeirFailure& failure : member.latest.heir_failures()) {
     const HandOver* hand_over = epoch_->roster().hand_overs().find(failure.heir());

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace halo {
 namespace {
 
@@ -38,6 +40,34 @@ TEST_F(SlowMachine, IsKnownByNameAmongOtherNodesAndAfterAnEpochWithoutIt) {
   const std::vector<double> speeds = memory.recall(Names{"slow", "new", "b", "a"}).reliable_speeds();
   EXPECT_NEAR(speeds[0] / speeds[2], 0.52, 0.05);
   EXPECT_DOUBLE_EQ(speeds[1], speeds[2]);
+}
+
+TEST_F(SlowMachine, StaysSlowAfterAnEpochInWhichItWasHalfOfTheCluster) {
+  const Names pair{"a", "slow"};
+  MachineSpeeds speeds = memory.recall(pair);
+  time_steps(speeds, 2, 2, 50, 0.1);
+  memory.note(pair, speeds);
+  const std::vector<double> slowness = memory.recall(Names{"a", "b", "c", "slow"}).usual_slowness();
+  EXPECT_NEAR(slowness[0] / slowness[1], 1, 0.05);
+  EXPECT_NEAR(slowness[3] / slowness[1], 2, 0.1);
+}
+
+/// As in a run, each report is measured against the remembered slowness, and a stop only ever adds time.
+TEST(SpeedMemory, ANewcomerIsTakenForAUsualMachineHoweverLongTheOthersWereStoppedInTurn) {
+  SpeedMemory memory;
+  const Names names{"a", "b", "c", "d", "e"};
+  MachineSpeeds speeds = memory.recall(names);
+  for (size_t load_report = 0; load_report < 2000; ++load_report) {
+    std::vector<double> usual = speeds.usual_slowness();
+    std::ranges::sort(usual);
+    std::vector<std::optional<double>> times(names.size(), usual[names.size() / 2]);
+    *times[load_report % names.size()] *= 2;
+    speeds.note(times, {8, 0.1});
+  }
+  for (const double slowness : speeds.usual_slowness()) EXPECT_NEAR(slowness, 1, 0.1);
+  memory.note(names, speeds);
+  const std::vector<double> next = memory.recall(Names{"a", "b", "c", "d", "new"}).reliable_speeds();
+  for (const double speed : next) EXPECT_NEAR(next.back() / speed, 1, 0.05);
 }
 
 TEST_F(SlowMachine, OutlastsTheQuickFirstStepsOfARunButNotALastingChange) {

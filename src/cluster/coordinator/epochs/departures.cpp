@@ -43,9 +43,12 @@ std::vector<std::string> with_heir(std::vector<std::string> names, const std::st
 
 }  // namespace
 
-void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
-                        const Names& newcomers) {
-  if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return;
+bool Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
+                        const Names& newcomers, std::span<const std::string> spares) {
+  const bool has_changed = epoch.roster().topology()->first_step() > epoch.first_step();
+  if ((has_changed || !epoch.roster().hand_overs().all().empty()) && !epoch.can_be_adopted())
+    unsettled_until_ = services_.loop.now() + 2 * heartbeat_interval(membership_.members().size());
+  if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return false;
   std::erase_if(leavers_, [&](const auto& entry) {
     return !leavers.contains(entry.first) && entry.second.way != Way::heir;
   });
@@ -57,18 +60,21 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   holds_all_back_ = false;
   for (const HandOver& hand_over : epoch.roster().hand_overs().all()) reserved_.insert(hand_over.name);
 
+  std::vector<std::string> candidates(newcomers.begin(), newcomers.end());
+  candidates.insert(candidates.end(), spares.begin(), spares.end());
   Names gliding, others;
-  bool is_hurried = false, has_deadline = false;
+  bool is_hurried = false, has_deadline = false, has_chosen = false;
   for (const std::string& name : leavers) {
     Leaver& leaver = leavers_.at(name);
     const Member& member = *membership_.find(name);
     const bool stands_still = leaver.way == Way::glide && (!are_enough || epoch.lacks_room_to_vacate());
     const Member* heir =
-        leaver.way == Way::waiting || stands_still ? find_heir(member, epoch, newcomers) : nullptr;
+        leaver.way == Way::waiting || stands_still ? find_heir(member, epoch, candidates) : nullptr;
     if (heir && heir->latest.loaded_run() == run.id()) {
       services_.log("node {} is to hand its region to node {}", name, heir->name());
       leaver = {leaver.since, Way::heir, epoch.add_heir(name, heir->as_replica()), heir->session};
       membership_.note_work(heir->name());
+      has_chosen = true;
     }
     if (heir) reserved_.insert(heir->name());
     const bool awaits_model =
@@ -87,6 +93,7 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   if (!are_enough) gliding.clear(), others.clear();
   epoch.vacate(gliding, are_enough && is_hurried, others);
   epoch.note_deadlines(has_deadline);
+  return has_chosen;
 }
 
 void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch, const Names& newcomers) {
@@ -127,7 +134,8 @@ std::string Departures::why_heir_fails(const Leaver& leaver, const HandOver& han
   return hand_over.failure;
 }
 
-const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const {
+const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch,
+                                    std::span<const std::string> candidates) const {
   if (!leaver.leaving || leaver.name() == services_.name || !epoch.reached_step() ||
       !epoch.planner().goes_on() || !epoch.saves().affords_unnamed() || epoch.saves().awaits_room())
     return nullptr;
@@ -140,7 +148,7 @@ const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch, co
   const double needed =
       std::min(budget_of(leaver), static_cast<double>(leaver.status().memory_bytes()) / comfortable_fill);
   const Member* found = nullptr;
-  for (const std::string& name : newcomers) {
+  for (const std::string& name : candidates) {
     const Member& heir = *membership_.find(name);
     // With half of the threads or fewer it could never catch up.
     if (reserved_.contains(name) || failed_sessions_.contains(heir.session) || heir.has_notice() ||
@@ -179,14 +187,23 @@ Departures::Way Departures::way_without_heir(const Member& member, const RunMeta
 
 /// The successor needs the time for a save at least. Another node's deadline might pass during the election.
 bool Departures::may_resign(const Member& coordinator, const Epoch& epoch) const {
+  const bool is_settled = services_.loop.now() >= unsettled_until_;
   const auto stands_in_way = [&](const std::string& name) {
     const Member& node = *membership_.find(name);
-    return !node.latest.is_adoptable() || (node.last_call && &node != &coordinator);
+    return (is_settled && !node.latest.is_adoptable()) || (node.last_call && &node != &coordinator);
   };
   const double steps = (epoch.can_be_adopted() ? 1 : 2) * (planned_steps(epoch) + steps_for_restore);
   return epoch.planner().goes_on() && membership_.others_can_lead() &&
          ends_in_time(coordinator, epoch, steps, time_to_pass_role) &&
          std::ranges::none_of(epoch.roster().names(), stands_in_way);
+}
+
+bool Departures::are_adoptable(const Epoch& epoch) const {
+  const auto is_adoptable = [this](const std::string& name) {
+    const Member* node = membership_.find(name);
+    return node != nullptr && node->latest.is_adoptable();
+  };
+  return epoch.can_be_adopted() && std::ranges::all_of(epoch.roster().names(), is_adoptable);
 }
 
 bool Departures::is_to_resign() const {

@@ -27,9 +27,10 @@ class Departures {
       : services_(services), membership_(membership) {}
 
   /// `leavers` are the nodes of the roster that the worker set lacks, and `newcomers` the reverse. The first
-  /// may glide only if the others `are_enough` without them.
-  void review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
-              const Names& newcomers);
+  /// may glide only if the others `are_enough` without them. An heir is one of the `spares` if no newcomer is
+  /// fit. Returns whether one has been chosen.
+  bool review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
+              const Names& newcomers, std::span<const std::string> spares);
 
   /// Whether the newcomer is not to join now: it may be an heir, or its joining would hold up a glide that is
   /// in a hurry, or be undone by a save.
@@ -42,6 +43,8 @@ class Departures {
   /// Whether the node's region is to be saved now.
   bool needs_save(const Member& leaver, const Epoch& epoch) const;
   bool is_to_resign() const;
+  /// Whether a successor could adopt the steppers now, as the plans and all nodes tell.
+  bool are_adoptable(const Epoch& epoch) const;
 
  private:
   enum class Way : uint8_t { waiting, heir, glide, resign, save };
@@ -60,7 +63,8 @@ class Departures {
   std::string why_heir_fails(const Leaver& leaver, const HandOver& hand_over, const Epoch& epoch) const;
   bool is_ready(const Member& member, const Leaver& leaver, const HandOver& hand_over,
                 const Epoch& epoch) const;
-  const Member* find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const;
+  const Member* find_heir(const Member& leaver, const Epoch& epoch,
+                          std::span<const std::string> candidates) const;
   bool keeps_machines(const std::vector<std::string>& names, const Epoch& epoch) const;
   Way way_without_heir(const Member& member, const RunMetadata& run, const Epoch& epoch) const;
   bool may_resign(const Member& coordinator, const Epoch& epoch) const;
@@ -73,6 +77,8 @@ class Departures {
   Names reserved_;
   std::set<uint64_t> failed_sessions_;  ///< of heirs, which now join as others do
   bool holds_all_back_ = false;
+  Duration
+      unsettled_until_{};  ///< nodes may say that they cannot be adopted, only because others have changed
 };
 
 }  // namespace halo

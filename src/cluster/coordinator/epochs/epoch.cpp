@@ -1,5 +1,7 @@
 #include "cluster/coordinator/epochs/epoch.hpp"
 
+#include <fmt/ranges.h>
+
 #include "cluster/history_size.hpp"
 
 namespace halo {
@@ -9,6 +11,18 @@ namespace {
 constexpr double grains_in_a_node = 64;
 /// No layout is expected to bring the fullest node nearer to the mean than this many times.
 constexpr double even_fullness = 1.1;
+constexpr Duration unremarkable_replay_time = 5s, unremarkable_restore_time = 15s;
+
+std::string describe_opening(const Launch& launch) {
+  const uint64_t step = launch.opening.step;
+  if (launch.adoption && launch.adoption->replays()) {
+    return fmt::format("replaying the region of node {} from step {}",
+                       fmt::join(launch.adoption->agenda().lost_nodes(), " and of node "), step);
+  }
+  if (launch.adoption) return "taking the nodes' steps up again";
+  if (launch.only_maps) return fmt::format("mapping where the memory of step {} lies", step);
+  return launch.source ? fmt::format("restoring step {}", step) : "making the first state";
+}
 
 wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uint64_t epoch,
                            const Adoption* adoption) {
@@ -67,6 +81,9 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       model_(services.models.model()),
       begin_(begin_of_epoch(services, run, number, launch.adoption.get())),
       changed_(std::move(changed)),
+      opening_(describe_opening(launch)),
+      tell_of_opening_(services.loop.now() +
+                       (launch.adoption ? unremarkable_replay_time : unremarkable_restore_time)),
       roster_(first_topology_of(launch), launch.capacities),
       saves_(run, number, launch, roster_, most_steps_between_saves(model_->world)),
       feedback_(model_->world, first_step_, launch.source.has_value(), launch.may_end_after),
@@ -80,8 +97,14 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
   if (launch.next_layout) balance_control_.change({first_step_ + 1, 1, launch.next_layout});
   if (const Adoption* adoption = launch.adoption.get()) {
     plans_ = adoption->plans;
+    adopted_step_ = adoption->agenda().through_step();
+    reports_through_ = first_step_;
     roster_.hand_overs().number_from(adoption->next_heir);
     balance_control_.take_over(adoption->agenda());
+    // The pages of a checkpoint have counted the agenda up to there.
+    for (const auto& moment : adoption->agenda().moments()) {
+      if (moment.step() >= first_step_) ledger_.add_kept_bytes(weight_of_agenda * moment.ByteSizeLong());
+    }
     feedback_.take_over(adoption->agenda(), launch.source && launch.source->id.epoch != 0);
   }
   vacate(launch.draining);
@@ -114,6 +137,15 @@ wire::Begin Epoch::common_begin() const {
   if (saves_.records_from()) begin.set_records_from(*saves_.records_from());
   begin.set_segment_epoch(saves_.segment_epoch());
   return begin;
+}
+
+std::string Epoch::why_no_state_yet() const {
+  return reached_step() || services_.loop.now() < tell_of_opening_ ? "" : opening_;
+}
+
+std::optional<double> Epoch::halo_bytes_a_second() const {
+  const double seconds = seconds_of(planner_.window().time_between_steps());
+  return seconds > 0 ? std::optional(halo_bytes_ / seconds) : std::nullopt;
 }
 
 void Epoch::note_speeds(SpeedMemory& memory) const {
@@ -153,7 +185,9 @@ void Epoch::enter(const StepTotal& step) {
   if (const auto mistake = ledger_.enter(step)) return give_up(fatal_fault(*mistake));
   const Duration now = last_progress_ = last_step_time_ = services_.loop.now();
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
+  halo_bytes_ = std::lerp(halo_bytes_, static_cast<double>(sum.halo_bytes()) / nodes, 0.25);
   saves_.note(sum, now);
+  saves_.note_kept_bytes(sum.step(), ledger_.pages().kept_bytes);
   planner_.reach(sum, now, balance_control_.is_pressed());
   if (planner_.rests_at(sum.step())) rest();
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
@@ -254,14 +288,14 @@ bool Epoch::set_last_step(uint64_t step) {
   return true;
 }
 
-void Epoch::expect_newcomers(bool any, bool await_save) {
+void Epoch::expect_newcomers(bool any) {
   any ? roster_.expect_newcomers(planner_.planned_step() + 1) : roster_.expect_no_newcomers();
-  if (any && !await_save) roster_.let_newcomers_skip_save();
-  balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.tried_step()));
+  balance_control_.freeze(any && !saves_.keeps_newcomers_waiting());
 }
 
+/// A node that leaves the tree would never be told to report the rest of its steps.
 bool Epoch::can_change_nodes() const {
-  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier();
+  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier() && !reports_through_;
 }
 
 bool Epoch::can_be_adopted() const {
@@ -271,14 +305,13 @@ bool Epoch::can_be_adopted() const {
 
 /// A newcomer is told only one layout, so no cut may be on its way.
 bool Epoch::can_add_nodes() const {
-  return can_change_nodes() && roster_.expects_newcomers() &&
-         !roster_.newcomers_await_save(saves_.tried_step()) &&
+  return can_change_nodes() && roster_.expects_newcomers() && !saves_.keeps_newcomers_waiting() &&
          balance_control_.last_step() <= planner_.planned_step();
 }
 
 void Epoch::vacate(const std::set<std::string>& names, bool hurried,
                    const std::set<std::string>& with_space) {
-  roster_.set_leaving(names, with_space);
+  if (roster_.set_leaving(names, with_space)) saves_.note_leavers(planner_.planned_step() + 1);
   balance_control_.hurry(hurried);
   balance_control_.vacate(roster_.leaving());
 }
@@ -322,7 +355,7 @@ std::vector<std::string> Epoch::vacated_nodes() const {
 
 bool Epoch::has_rows_of(const std::vector<std::string>& vacated) {
   if (saves_.records_from()) roster_.note_vacated(vacated, *reached_step());
-  return !roster_.vacated_await_save(saves_.tried_step());
+  return !saves_.keeps_leavers_waiting();
 }
 
 void Epoch::change_nodes(Team team) {
@@ -361,6 +394,15 @@ std::vector<std::string> Epoch::take_departed() {
   return names;
 }
 
+/// Adopted nodes report their earlier steps a few at a time. Returns whether they may now report more.
+bool Epoch::allow_reports() {
+  if (!reports_through_) return false;
+  const uint64_t steps = most_steps_unpacked(model_->world), step = reached_step().value_or(first_step_);
+  if (step + steps / 2 < *reports_through_) return false;
+  reports_through_ = step + steps < adopted_step_ ? std::optional(step + steps) : std::nullopt;
+  return true;
+}
+
 /// Returns whether there is any that the nodes must hear at once.
 bool Epoch::add_news(wire::Plan& plan) {
   const uint64_t from_step = planner_.planned_step();
@@ -372,7 +414,7 @@ bool Epoch::add_news(wire::Plan& plan) {
                           std::max(window.step_seconds(), clock_seconds));
   if (!plan.snapshots().empty() && roster_.heirs_await_save())
     roster_.hand_overs().use_save(plan, common_begin(), *roster_.topology(), balance_control_.path());
-  return has_steps || !plan.layouts().empty() || roster_.hand_overs().has_news();
+  return allow_reports() || has_steps || !plan.layouts().empty() || roster_.hand_overs().has_news();
 }
 
 void Epoch::extend() {
@@ -390,6 +432,10 @@ void Epoch::stamp(wire::Plan& plan) {
   plan.set_serial(plans_++);
   plan.set_stored_step(saves_.stored_step());
   plan.set_announced_step(saves_.announced_step());
+  if (reports_through_) plan.set_reports_through(*reports_through_);
+  if (planner_.planned_step() <= saves_.announced_step()) return;
+  for (const auto& moment : plan.moments()) ledger_.add_kept_bytes(weight_of_agenda * moment.ByteSizeLong());
+  for (const auto& change : plan.layouts()) ledger_.add_kept_bytes(weight_of_agenda * change.ByteSizeLong());
 }
 
 void Epoch::send_down(wire::Plan plan, const Topology& tree, const Topology* next) {

@@ -33,9 +33,13 @@ class Epoch {
   std::optional<uint64_t> reached_step() const { return planner_.reached_step(); }
   /// Of the state that it has reached, on all nodes.
   double memory_bytes() const { return memory_bytes_; }
+  /// That the mean node has lately sent. Nothing until some steps have been made.
+  std::optional<double> halo_bytes_a_second() const;
   Duration last_progress() const { return last_progress_; }
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
+  /// What the nodes are doing, if they have long been working towards their first state. Otherwise empty.
+  std::string why_no_state_yet() const;
   void note_speeds(SpeedMemory& memory) const;
   const Loads& loads() const { return balance_control_.balancer().loads(); }
 
@@ -71,7 +75,7 @@ class Epoch {
 
   // Nodes join and leave by the rest. See resizer.hpp.
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
-  void expect_newcomers(bool any, bool await_save = true);
+  void expect_newcomers(bool any);
   bool can_add_nodes() const;
   /// These nodes are to give up their space, and no others. Later saves put no copy on them, nor on those
   /// that are to go `with_space`.
@@ -89,7 +93,7 @@ class Epoch {
   bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
-  /// Whether all that those have recorded is stored. If not, it plans a save.
+  /// Whether all that those have recorded is stored, and no checkpoint needs them. If not, it plans a save.
   bool has_rows_of(const std::vector<std::string>& vacated);
   /// For these three, see HandOvers.
   StepperId add_heir(const std::string& of_node, const Replica& heir);
@@ -111,6 +115,7 @@ class Epoch {
   void add_to_map(const wire::Report::LoadReport& part);
   void check_memory(const wire::StepSum& sum);
   bool can_change_nodes() const;
+  bool allow_reports();
   bool add_news(wire::Plan& plan);
   void extend();
   void stamp(wire::Plan& plan);
@@ -122,6 +127,8 @@ class Epoch {
   const ModelPtr model_;
   const wire::Begin begin_;  ///< what is the same for every node that joins, at whatever step
   const std::function<void()> changed_;
+  const std::string opening_;       ///< how the nodes come by their first state
+  const Duration tell_of_opening_;  ///< from then on
 
   Roster roster_;
   SaveTracker saves_;
@@ -131,8 +138,11 @@ class Epoch {
   StepMerger merger_;
   Ledger ledger_;
 
-  uint64_t plans_ = 0;  ///< that have been sent
+  uint64_t plans_ = 0;                       ///< that have been sent
+  uint64_t adopted_step_ = 0;                ///< through which earlier epochs had planned
+  std::optional<uint64_t> reports_through_;  ///< see wire::Plan
   double memory_bytes_ = 0;
+  double halo_bytes_ = 0;  ///< of a recent step, for each node
   Duration last_progress_;
   Duration last_step_time_ = last_progress_;
   std::optional<Shortage> shortage_;

@@ -115,7 +115,7 @@ void Launcher::note_shortage(const RunMetadata& run, Shortage shortage, bool has
 void Launcher::note_progress(const Sessions& nodes) {
   membership_.suspects().note_save(services_.loop.now(),
                                    [&](const auto& name) { return nodes.contains(name); });
-  blame_.note_save(services_.loop.now());
+  blame_.note_save(services_.loop.now(), /*is_checkpoint=*/nodes.empty());
   note_lack_of_nodes(false);
   unsaved_since_.reset();
   try_full_disks_at_ = {};
@@ -414,8 +414,8 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   }
   const size_t wanted = run.definition().wait_for_nodes();
   if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
-    // A spare steps in only for a node that the last epoch had (WorkerSetChooser::with_spares).
-    const bool spares_count = registry_.metadata().epoch_nodes() >= wanted;
+    // A spare steps in only for a node that the run or the last epoch had.
+    const bool spares_count = chooser_.places_of(run) >= wanted;
     const auto is_spare = [&](const auto& entry) { return entry.second.is_spare() && !spares_count; };
     if (membership_.members().size() >= wanted + std::ranges::count_if(membership_.members(), is_spare))
       return true;

@@ -6,7 +6,6 @@ namespace halo {
 namespace {
 
 constexpr Duration worker_set_period = 1s;
-constexpr Duration least_wait_of_newcomers = 30s;
 
 }  // namespace
 
@@ -14,7 +13,7 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   if (!epoch.reached_step()) return false;
   const bool dismissed = dismiss(epoch, nodes);
   look_at_worker_set(run, epoch, nodes);
-  review_departures(run, epoch);
+  review_departures(run, epoch, nodes);
   hand_over(run, epoch, nodes);
   retire(run, epoch);
   return admit(run, epoch, nodes) || dismissed;
@@ -22,7 +21,7 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 
 bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   look_at_worker_set(run, epoch, nodes);
-  review_departures(run, epoch);
+  review_departures(run, epoch, nodes);
   next_look_ = std::min(next_look_, services_.loop.now() + tick_period / 4);
   return !ready_newcomers(run).empty();
 }
@@ -54,6 +53,9 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
     if (worker_set.lack.empty() && !nodes.contains(member->name()))
       newcomers_[member->name()] = member->session;
   }
+  spares_ = launcher_.idle_spares();
+  std::erase_if(spares_,
+                [&](const std::string& name) { return newcomers_.contains(name) || nodes.contains(name); });
   Sessions in_need_of_model = newcomers_;
   for (const auto& [name, member] : membership_.members()) {
     if (member.is_spare() && !member.leaving) in_need_of_model[name] = member.session;
@@ -66,11 +68,14 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
   are_enough_ = leavers_.empty() || worker_set_without(membership_, run.definition(), is_out).lack.empty();
 }
 
-void Resizer::review_departures(const RunMetadata& run, Epoch& epoch) {
+void Resizer::review_departures(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   std::erase_if(leavers_, [&](const std::string& name) { return !epoch.roster().topology()->find(name); });
   std::set<std::string> newcomers;
   for (const auto& [name, session] : newcomers_) newcomers.insert(name);
-  departures_.review(run, epoch, leavers_, are_enough_, newcomers);
+  if (!departures_.review(run, epoch, leavers_, are_enough_, newcomers, spares_)) return;
+  // A spare that has become an heir fills the place that another was to have.
+  next_look_ = {};
+  look_at_worker_set(run, epoch, nodes);
 }
 
 void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
@@ -85,26 +90,10 @@ void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   next_look_ = {};
 }
 
-/// That save guards the work that was done before the newcomers came. Where it takes minutes, as with many
-/// recorded rows, they would idle for far longer than that work took. One that keeps failing always
-/// waits.
-bool Resizer::is_save_worth_waiting_for(const std::vector<std::string>& ready, const Epoch& epoch) {
-  const Duration now = services_.loop.now();
-  if (std::exchange(tried_step_, epoch.saves().tried_step()) != epoch.saves().tried_step()) tried_at_ = now;
-  if (!epoch.roster().expects_newcomers()) expected_at_ = now;
-  const auto is_suspect = [&](const auto& name) {
-    return membership_.suspects().has_had_term({Suspect::node, name});
-  };
-  return now - std::max(expected_at_, tried_at_) <
-             std::max(least_wait_of_newcomers, expected_at_ - tried_at_) ||
-         std::ranges::any_of(ready, is_suspect);
-}
-
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   const std::vector<std::string> ready = ready_newcomers(run);
   // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
-  epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()),
-                         is_save_worth_waiting_for(ready, epoch));
+  epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;
 
   std::vector<std::string> names = epoch.roster().names();

@@ -1,11 +1,16 @@
 #include "cluster/coordinator/epochs/save_tracker.hpp"
 
+#include "cluster/history_size.hpp"
+
 namespace halo {
 namespace {
 
 /// On tight disks a part is cut into so many shards, which two, three or six disks can share evenly. A shard
 /// has whole chunks, so a smaller one than this would miss its share by too much.
 constexpr uint64_t most_shards_by_room = 6, least_shard_bytes_by_room = uint64_t{2} << 20;
+constexpr double most_seconds_to_copy_rows = 4;
+constexpr Duration least_pause_after_drop = std::chrono::seconds(4),
+                   longest_pause_after_drop = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -129,22 +134,53 @@ void SaveTracker::look_at_disks(const Membership& membership, double memory_byte
 }
 
 uint64_t SaveTracker::next_named_after(uint64_t step) const {
+  if (nodes_keep_too_much_) return step + 1;
   // The ledger's rows between two announced steps go into one blob, which a long interval would outgrow.
   const uint64_t full_step = std::max(step + 1, torn_off_step_ + most_steps_between_);
   return std::min(schedule_.next_after(step), full_step);
 }
 
 /// On nearly full disks a checkpoint would take the room of the next announced step.
-bool SaveTracker::affords_unnamed() const {
-  return !names_interval_ || (stores_checkpoints_ && has_ample_room());
+bool SaveTracker::affords_checkpoint() const { return stores_checkpoints_ && has_ample_room(); }
+
+/// With no room for any state, the steps so far can be saved only with the newcomers' disks.
+bool SaveTracker::keeps_newcomers_waiting() const {
+  return roster_.newcomers_await_save(stored_step_) && (save_ || has_room_for_save());
+}
+
+bool SaveTracker::has_checkpoint_on_leavers() const {
+  const uint64_t step = save_ && save_->kind == SaveKind::checkpoint ? save_->step : stored_step_;
+  return announced_step_ < step && stored_step_ < step_for_leavers_;
+}
+
+/// A node with a deadline goes in any case, and the next checkpoint is under way by then.
+bool SaveTracker::keeps_leavers_waiting() const {
+  return roster_.vacated_await_save(tried_step_) ||
+         (has_checkpoint_on_leavers() && tried_step_ < step_for_leavers_ && !roster_.has_deadlines());
+}
+
+/// An announced step takes the place of the last, so it needs less room than a checkpoint. A save that cannot
+/// fit at all had better be one that can be dropped.
+SaveKind SaveTracker::kind_for_waiters() const {
+  return affords_checkpoint() || !has_room_for_save() ? SaveKind::checkpoint : SaveKind::announced;
+}
+
+bool SaveTracker::has_too_many_rows() const {
+  return static_cast<double>(row_bytes_) > most_seconds_to_copy_rows * row_bytes_per_second_ &&
+         affords_unnamed();
 }
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
-  if (roster_.newcomers_await_save(tried_step_) || roster_.heirs_await_save()) return unnamed_kind();
+  if ((keeps_newcomers_waiting() && time >= next_try_) || roster_.heirs_await_save())
+    return std::max(unnamed_kind(), kind_for_waiters());
   const bool is_due =
       schedule_.is_due(time, seconds_left) || (logs_are_half_full_ && schedule_.is_cheap(time, seconds_left));
   if (is_due && affords_unnamed()) return unnamed_kind();
-  return roster_.vacated_await_save(tried_step_) ? SaveKind::checkpoint : SaveKind::none;
+  if (has_too_many_rows() && (names_interval_ || save_ || schedule_.may_announce(time)))
+    return unnamed_kind();
+  const bool is_for_leavers =
+      roster_.vacated_await_save(tried_step_) || (has_checkpoint_on_leavers() && time >= next_try_);
+  return is_for_leavers ? kind_for_waiters() : SaveKind::none;
 }
 
 void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,
@@ -158,7 +194,9 @@ void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration 
   plan.mutable_places()->Assign(places_.begin(), places_.end());
   for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
-  plan.set_save_seconds(schedule_.begin(time, step, step_seconds));
+  const double seconds = schedule_.begin(time, step, step_seconds);
+  plan.set_save_seconds(has_too_many_rows() ? 0 : seconds);
+  row_bytes_ = 0;
   plan.set_globals_node(roster_.first_staying());
   plan.mutable_draining_nodes()->Assign(draining_nodes.begin(), draining_nodes.end());
   if (records_from_ && *records_from_ <= step) {  // See recording/recorder.hpp.
@@ -186,7 +224,10 @@ void SaveTracker::expect(const wire::Plan& order, uint64_t epoch) {
     save_->state.ownership.add_nodes(name);
     save_->state.ownership.add_memory_bytes(0);
   }
-  if (!order.is_checkpoint()) torn_off_step_ = std::max(torn_off_step_, step);
+  if (!order.is_checkpoint()) {
+    torn_off_step_ = std::max(torn_off_step_, step);
+    nodes_keep_too_much_ = false;
+  }
   if (!order.has_segment()) return;
   save_->state.recorded = Manifest{wire::decode(order.segment())};
   repeatable_from_ = save_->state.recorded_from = order.recorded_from();
@@ -197,7 +238,16 @@ void SaveTracker::expect(const wire::Plan& order, uint64_t epoch) {
 void SaveTracker::note(const wire::StepSum& sum, Duration now) {
   cost_.note(sum);
   logs_are_half_full_ = sum.logs_are_half_full();
+  if (save_ && sum.step() <= save_->step) {
+    save_->row_bytes = std::max(save_->row_bytes, sum.row_bytes());
+  } else if (sum.step() > tried_step_) {
+    row_bytes_ = sum.row_bytes();
+  }
   schedule_.reached(now, cost_.forecast_seconds());
+}
+
+void SaveTracker::note_kept_bytes(uint64_t step, uint64_t bytes) {
+  nodes_keep_too_much_ = bytes >= kept_bytes_for_a_save && torn_off_step_ < step;
 }
 
 void SaveTracker::reach(Duration now, Ledger& ledger, const Layout& layout, bool ends_run) {
@@ -262,9 +312,15 @@ StoredState SaveTracker::take_stored(Duration now) {
     state.failure = save_->failure;
     state.manifest = {state.manifest.id};
     places_by_room_ = true;
+    pause_after_drop_ = std::clamp(2 * pause_after_drop_, least_pause_after_drop, longest_pause_after_drop);
+    next_try_ = now + pause_after_drop_;
   } else {
+    pause_after_drop_ = next_try_ = {};
     measured_bytes_ = state.manifest.bytes();
   }
+  if (save_->row_bytes != 0)
+    row_bytes_per_second_ =
+        static_cast<double>(save_->row_bytes) / std::max(0.1, seconds_of(now - save_->reached_at));
   schedule_.ended(now, cost_.end());
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);

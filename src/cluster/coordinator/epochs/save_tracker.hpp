@@ -10,6 +10,9 @@
 //
 // An unannounced checkpoint that the epoch can do without is *dropped* if it fails on any node. It passes
 // through the same stages, and the steps go on.
+//
+// Nodes that join or leave wait for a stored state. They get a checkpoint if the disks have room for one, and
+// otherwise a step is announced for them. A checkpoint that nobody waits for is left out then.
 #pragma once
 
 #include <optional>
@@ -43,7 +46,8 @@ class SaveTracker {
     uint32_t missing_parts = 0;
     Stage stage = Stage::planned;
     Duration reached_at{};
-    std::string failure;  ///< the first that a node has reported
+    uint64_t row_bytes = 0;  ///< in the largest part of its segment
+    std::string failure;     ///< the first that a node has reported
     StoredState state;
   };
 
@@ -60,8 +64,7 @@ class SaveTracker {
   uint64_t bytes() const;
   /// Of the last save that was released, or else the epoch's first.
   uint64_t stored_step() const { return stored_step_; }
-  /// The same, or a later one whose checkpoint was dropped. Nodes wait for no more than that to join or
-  /// leave, or a newcomer whose disk is needed could never come.
+  /// The same, or a later one whose checkpoint was dropped. The recorded rows up to there are stored.
   uint64_t tried_step() const { return tried_step_; }
   /// Of the last announced save that was released, or else as the epoch began.
   uint64_t announced_step() const { return announced_step_; }
@@ -76,15 +79,23 @@ class SaveTracker {
   void has_room() { awaits_room_ = false; }
   /// The next save avoids the members that have become last resorts. The state takes `memory_bytes`.
   void look_at_disks(const Membership& membership, double memory_bytes);
-  /// Whether the disks lacked ample room at the last look, so that the next save depends on a fresh one.
-  bool is_short_of_room() const { return !save_ && !has_ample_room(); }
 
   /// The first step after `step` that must be announced.
   uint64_t next_named_after(uint64_t step) const;
   /// What a save that the run does not name would be. A run that names its interval announces no other step.
   SaveKind unnamed_kind() const { return names_interval_ ? SaveKind::checkpoint : SaveKind::announced; }
   /// Whether such a save may be made where the run could do without.
-  bool affords_unnamed() const;
+  bool affords_unnamed() const { return !names_interval_ || affords_checkpoint(); }
+  /// Whether the state that they wait for has yet to be stored.
+  bool keeps_newcomers_waiting() const;
+  /// The same for nodes that have no space left. No checkpoint is repaired, so one with copies on them is
+  /// replaced.
+  bool keeps_leavers_waiting() const;
+  /// Saves before `step` may have copies on nodes that are to leave.
+  void note_leavers(uint64_t step) { step_for_leavers_ = step; }
+  /// Whether some node has recorded more rows than a save could copy in a few seconds. A node with notice has
+  /// no time for more, so the steps wait if the last save is still under way.
+  bool has_too_many_rows() const;
   /// What the schedule and the roster want of a step that is reached at `time`, so long before the end.
   SaveKind wanted(Duration time, double seconds_left) const;
 
@@ -94,6 +105,8 @@ class SaveTracker {
             bool is_last = false);
   /// Takes every step's sum in turn.
   void note(const wire::StepSum& sum, Duration now);
+  /// The nodes have come to `step`, and keep so much since the last announced one.
+  void note_kept_bytes(uint64_t step, uint64_t bytes);
   /// All nodes have reached the save's step, in that layout. An announced step takes the ledger's rows away.
   void reach(Duration now, Ledger& ledger, const Layout& layout, bool ends_run);
   /// Returns whether it was the last. Throws Corrupt.
@@ -112,6 +125,10 @@ class SaveTracker {
   uint64_t disk_room_bytes() const;
   uint64_t likely_bytes() const;
   bool has_ample_room() const;
+  bool has_room_for_save() const { return disk_room_bytes() >= likely_bytes(); }
+  bool affords_checkpoint() const;
+  bool has_checkpoint_on_leavers() const;
+  SaveKind kind_for_waiters() const;
   bool may_fill_a_disk(double largest_share) const;
   void take_over(const Adoption& adoption);
   void forget_lost_copies(Manifest& part) const;
@@ -125,7 +142,10 @@ class SaveTracker {
 
   std::optional<Save> save_;
   uint64_t stored_step_, tried_step_, announced_step_;
+  uint64_t step_for_leavers_ = 0;
+  Duration next_try_{}, pause_after_drop_{};  ///< of a checkpoint that was asked for
   bool logs_are_half_full_ = false;
+  bool nodes_keep_too_much_ = false;  ///< and no announced save is planned
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made
 
   ReplicasPtr replicas_;            ///< those of the roster, with the latest news of their disks
@@ -141,6 +161,8 @@ class SaveTracker {
 
   std::optional<uint64_t> records_from_;
   uint64_t segment_epoch_ = epoch_;
+  uint64_t row_bytes_ = 0;           ///< on one node, that no planned save takes
+  double row_bytes_per_second_ = 0;  ///< that the last save with many rows has copied for one node
   std::optional<uint64_t>
       repeatable_from_;  ///< the last segment's first step, if every node has kept its part
 };

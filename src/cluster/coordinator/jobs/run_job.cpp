@@ -99,15 +99,17 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
   RunMetadata& run = latest_run(metadata);
   open_epoch(metadata, run, /*goes_on=*/adopts_);
   run.set_stepping(true);
+  note_places(run);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
   if (run.has_saved_memory_bytes() || room_bytes() > run.most_room_bytes()) note_room(run);
-  if (rollback.empty()) return;
+  // An adoption loses no work, so it is no reason to save more often. But the first fault starts checkpoints.
+  if (!rollback.empty() || (adopts_ && run.definition().has_save_every() && run.fault_times().empty()))
+    halo::note_fault(run, unannounced_checkpoint_ ? unannounced_checkpoint_->pages.costs : CostSums());
   // Clients know of no unannounced checkpoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
-  announce_rollback(run, std::min(step, safe_step), rollback);
-  halo::note_fault(run, unannounced_checkpoint_ ? unannounced_checkpoint_->pages.costs : CostSums());
+  if (!rollback.empty()) announce_rollback(run, std::min(step, safe_step), rollback);
 }
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
@@ -184,6 +186,7 @@ void RunJob::steer(Epoch& epoch) {
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
     note_room(latest_run(metadata));
+    note_places(latest_run(metadata));
   });
 }
 
@@ -474,6 +477,7 @@ bool RunJob::gives_up_role() const {
 }
 
 std::string RunJob::reason() const {
+  if (waiting().empty() && epoch() && !epoch()->reached_step()) return epoch()->why_no_state_yet();
   const std::optional<uint64_t> save = epoch() ? epoch()->awaited_save() : std::nullopt;
   if (!waiting().empty() || !save ||
       services_.loop.now() - epoch()->last_step_time() < unremarkable_save_time)
