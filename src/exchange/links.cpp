@@ -126,6 +126,7 @@ void Links::resume(uint64_t epoch, const std::set<StepperId>& steppers) {
 void Links::redirect(NodeIndex node, StepperId heir, uint64_t first_state) {
   const std::unique_lock no_sends(redirecting_);
   Outlet &old = link_to(stepper_of(node, UINT64_MAX)).out, &out = link_to(heir).out;
+  if (&old == &out) throw Corrupt("an heir has the id of the stepper that it replaces");
   add({node, heir});
   const std::scoped_lock locks(old.mutex, out.mutex);
   if (old.state == Outlet::State::abandoned || old.log.first_whole_state() > first_state)

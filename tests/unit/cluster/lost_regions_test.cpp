@@ -207,6 +207,27 @@ TEST_F(LostRegions, AreReplayedUnlessANodeHasDiedInAStepThatIsNotStoredYet) {
   }
 }
 
+TEST_F(LostRegions, OfAnHeirAreReplayedByNodesThatAllCameAfterIt) {
+  RunDefinition definition = long_run(100'000);
+  definition.set_save_every(50);
+  begin(3, definition);
+  const std::vector<sim::Machine*> first{cluster->followers()[0], cluster->followers()[1],
+                                         &cluster->coordinator()};
+  drain({first[0]});
+  const std::vector<sim::Machine*> later{&cluster->add_node(), &cluster->add_node(), &cluster->add_node()};
+  for (sim::Machine* machine : later) await_agents(*machine, 10);
+  drain({first[1]});
+  drain({first[2]});
+  await_save(), await_save();
+  cluster->await([&] { return told->progress > told->saved.back().step() + 5; });
+  restoring_epochs.clear();
+  spare->restart();
+  cluster->await([&] { return !replays.empty(); });
+  EXPECT_GT(replays.begin()->second.adoption().replay().lost(0).heir(), first_heir_id);
+  await_save();
+  EXPECT_THAT(restoring_epochs, IsEmpty());
+}
+
 TEST_F(LostRegions, WithNoReplacementRollAllBack) {
   begin(4, moving(200, 20), 0);
   cause(Loss::killed);
