@@ -771,3 +771,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [table-with-two-whole-rates-is-refused.md](table-with-two-whole-rates-is-refused.md) | Two whole numbers among rates were refused |
 | [u64-fails-within-its-range.md](u64-fails-within-its-range.md) | Arithmetic on a u64 failed within its range |
 | [model-under-pytest-is-called-edited.md](model-under-pytest-is-called-edited.md) | A model in a file of pytest was called edited |
+| [replay-reuses-the-lost-id.md](replay-reuses-the-lost-id.md) | A replay gave its heir the id of the lost stepper, and the survivors spun |

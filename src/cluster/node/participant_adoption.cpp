@@ -47,7 +47,8 @@ void Participant::describe_held(wire::Heartbeat& heartbeat) const {
   held.set_first_kept_step(*report_sender_->first_kept_step());
   held.set_reached_step(*reached_step_);
   describe_starts(held);
-  held.set_next_heir(agenda_.next_heir());
+  // A node that came late has heard of earlier heirs only as steppers of its topologies.
+  held.set_next_heir(std::max(agenda_.next_heir(), addresses_.rbegin()->first + 1));
   held.set_seconds_since_save(seconds_of(services_.loop.now() - save_ordered_at_));
   // Plans come down the tree, so no node has one that the coordinator's children lack.
   if (topology_->parent_of(self_)) return;
