@@ -96,9 +96,7 @@ class Function:
 
 def tissue_text(seed):
     """tissue.txt has the substances, equations, data and libraries, with a random expression in each hole."""
-    dealer = Dealer(
-        seed, left_out=r"2\*\*6[34]|0x\w{16}|\$B - \$B"
-    )  # a model with NumPy's constants cannot have these
+    dealer = Dealer(seed, left_out=r"2\*\*6[34]|0x\w{16}|\$B - \$B")  # these cannot meet NumPy's constants
     function = Function(dealer, {hole: [hole.lower()] for hole in "IRSBV"}, "", 9)
     head = Path(__file__).with_name("frame.txt").read_text().partition("class Call(")[0]
     return head + function.filled(Path(__file__).with_name("tissue.txt").read_text(), 2, 0)

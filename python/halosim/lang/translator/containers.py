@@ -16,6 +16,7 @@ from halosim.lang.translator.values import (
     Array,
     Choice,
     Dictionary,
+    List,
     Maybe,
     Other,
     Place,
@@ -94,7 +95,7 @@ def of_array(t: Context, array: Array, index: Any) -> Any:
             return indexed(part.items[at.low], indices[1:])
         return paths.choose(t, Choice(at, part.items, t.body), lambda each: indexed(each, indices[1:]))
 
-    return indexed(array, index if type(index) is tuple else (index,))
+    return indexed(array, index if isinstance(index, tuple) and type(index) is not List else (index,))
 
 
 def row(code: str, rows: Rows, t: Context) -> Place:

@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager
 from dataclasses import replace
 from typing import Any, Callable
 
-from halosim.lang.fields import I64, Id
+from halosim.lang.fields import I64, Id, is_enum
 from halosim.lang.translator import (
     arithmetic,
     attributes,
@@ -156,6 +156,8 @@ def is_among(t: Context, item: Any, items: Any) -> Any:
         return arithmetic.compare(t, "!=", containers.number_of(t, items, item), 0)
     if isinstance(items, range) and items[loops.MOST_UNROLLED :] and type_of(item) in (int, bool):
         return int(item) in items if is_static(item) else is_in_range(t, arithmetic.to_int(t, item), items)
+    if is_enum(items) and (type_of(item) is not int or t.lift(item).tag is not items):
+        t.refuse(f"only some versions of Python find a number in an enum: write x in (*{items.__name__},)")
     if isinstance(items, Array) and type_of(item) not in (bool, int, float):
         t.refuse(f"NumPy would not compare {describe(item)} as Python does: make the array a tuple")
     found = False
