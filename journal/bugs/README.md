@@ -701,7 +701,44 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [stop-beside-a-frozen-node-was-not-set-up.md](stop-beside-a-frozen-node-was-not-set-up.md) | Three cases of a pending stop were now and then not set up |
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
+| [releases-accept-each-other.md](releases-accept-each-other.md) | Releases accepted each other |
+| [proof-of-a-branch-is-told-the-answer.md](proof-of-a-branch-is-told-the-answer.md) | A branch's proof was told the answer |
+| [endless-loop-is-left-out.md](endless-loop-is-left-out.md) | The compiler left out a loop that never ends |
+| [build-takes-what-it-cannot-vouch-for.md](build-takes-what-it-cannot-vouch-for.md) | The build took code that it could not vouch for |
+| [assignment-to-a-choice.md](assignment-to-a-choice.md) | g++ read the right side of two assignments last |
+| [damaged-cache-is-run.md](damaged-cache-is-run.md) | A damaged entry of the cache was run |
+| [upgrade-fails-an-active-run.md](upgrade-fails-an-active-run.md) | A run failed while it waited for its upgrade |
+| [requeued-job-is-refused-after-upgrade.md](requeued-job-is-refused-after-upgrade.md) | A job that was requeued across an upgrade was refused |
+| [chain-credits-the-wrong-release.md](chain-credits-the-wrong-release.md) | A chain of jobs credited its steps to the wrong release |
+| [reader-of-hdf5-sees-the-environment.md](reader-of-hdf5-sees-the-environment.md) | The reader of HDF5 saw the environment |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |
+| [heir-with-other-bits-steps-on.md](heir-with-other-bits-steps-on.md) | An heir that was known to compute other bits got a region |
+| [scale-of-speeds-drifts.md](scale-of-speeds-drifts.md) | A replacement got many times its share |
+| [no-copies-during-a-replay.md](no-copies-during-a-replay.md) | No lost copy was made during a restore or a replay |
+| [status-is-silent-during-a-replay.md](status-is-silent-during-a-replay.md) | A run that was replaying gave no reason for standing still |
+| [late-spare-never-steps-in.md](late-spare-never-steps-in.md) | A spare that came after a loss stayed idle for good |
+| [unfit-spare-hides-a-fit-one.md](unfit-spare-hides-a-fit-one.md) | A weak spare hid a fit one |
+| [young-replacement-is-set-aside.md](young-replacement-is-set-aside.md) | The replacement for a young node was set aside, and all rolled back |
+| [slow-link-gets-work-again.md](slow-link-gets-work-again.md) | A node with a narrow link got work again after every term |
+| [azure-wave-is-never-heard.md](azure-wave-is-never-heard.md) | `reclaim` missed a wave of Azure's notices |
+| [reclaim-never-asks-an-ipv6-address.md](reclaim-never-asks-an-ipv6-address.md) | `reclaim` never asked an IPv6 address with a letter in it |
+| [forget-deletes-under-paused-reader.md](forget-deletes-under-paused-reader.md) | `forget` did not wait for a paused reader after a rolling restart |
+| [restarted-node-turns-replays-off.md](restarted-node-turns-replays-off.md) | One restarted node turned replays off |
+| [heir-never-takes-over-between-saves.md](heir-never-takes-over-between-saves.md) | A drain never ended, since its heir never took over |
+| [coordinator-drained-with-another.md](coordinator-drained-with-another.md) | The coordinator, drained together with another node, made all restore |
+| [long-agenda-aborts-nodes.md](long-agenda-aborts-nodes.md) | One broken connection aborted the nodes of a long run |
+| [old-sums-are-dropped.md](old-sums-are-dropped.md) | A broken connection rolled a long run back |
+| [adoption-unpacks-all-sums.md](adoption-unpacks-all-sums.md) | An adoption took nodes past their memory limit |
+| [adoption-passes-for-a-join.md](adoption-passes-for-a-join.md) | A new coordinator took an adoption for a join |
+| [old-checkpoint-is-reported-again.md](old-checkpoint-is-reported-again.md) | An old checkpoint was reported to a new coordinator |
+| [joiner-does-not-await-its-checkpoint.md](joiner-does-not-await-its-checkpoint.md) | A joiner cost the steps before it came, if its checkpoint was slow or dropped |
+| [checkpoint-for-joiner-fills-tight-disks.md](checkpoint-for-joiner-fills-tight-disks.md) | A joiner's checkpoint took the room of the next save |
+| [adopted-fault-starts-no-checkpoints.md](adopted-fault-starts-no-checkpoints.md) | A fault that was adopted started no checkpoints |
+| [drain-leaves-checkpoint-behind.md](drain-leaves-checkpoint-behind.md) | A drain left the checkpoint behind |
+| [peers-hang-up-on-heirs-rows.md](peers-hang-up-on-heirs-rows.md) | Peers hung up on an heir's rows |
+| [heirs-rows-go-to-leavers.md](heirs-rows-go-to-leavers.md) | An heir stored its rows on nodes that were leaving |
+| [frames-pile-up-in-memory.md](frames-pile-up-in-memory.md) | Frames piled up in memory, and rolled the run back |
+| [rows-outlast-a-notice.md](rows-outlast-a-notice.md) | Copying recorded rows outlasted a notice |
 | [list-is-taken-for-tuple.md](list-is-taken-for-tuple.md) | A list was taken for a tuple |
 | [constant-is-read-by-its-class.md](constant-is-read-by-its-class.md) | A constant's own method was passed over |
 | [private-names-are-one-attribute.md](private-names-are-one-attribute.md) | Two private attributes were one |

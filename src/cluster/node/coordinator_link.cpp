@@ -69,6 +69,7 @@ void CoordinatorLink::receive(const wire::HeartbeatReply& heartbeat_reply) {
   tie_->roll_call = heartbeat_reply.roll_call();
   tie_->inventory = heartbeat_reply.inventory();
   tie_->metadata_files = heartbeat_reply.metadata_files();
+  tie_->agenda = heartbeat_reply.agenda();
   tie_->nodes = heartbeat_reply.nodes();
   tie_->padded = !heartbeat_reply.padding().empty();
   if (std::exchange(tie_->refusal, heartbeat_reply.refusal()) != heartbeat_reply.refusal() &&
@@ -89,10 +90,23 @@ void CoordinatorLink::tick() {
   if (std::exchange(disk_hung_, hangs) != hangs)
     services_.log("{}", hangs ? "its disk hangs, so its copies are made elsewhere" : "its disk works again");
   model_copy_.tick();
+  note_broken_holds();
   if (!in_touch()) hooks_.unheard();
   if (!tie_) return;
   const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
   if (services_.loop.now() - sent_ >= interval - tick_period / 2) beat();
+}
+
+/// A hold may lapse here before any coordinator has heard of its end, and would then count as unseen for
+/// good.
+void CoordinatorLink::note_broken_holds() {
+  if (told_holds_.empty()) return;
+  for (const PlacedHold& placed : services_.checkpoint_store.placed_holds()) {
+    for (wire::Hold& told : told_holds_) {
+      if (told.reader() == placed.reader && wire::decode(told.save()) == placed.save)
+        told.set_is_broken(placed.is_broken);
+    }
+  }
 }
 
 /// Finds files that have vanished. Only the first heartbeat waits for this: a slow disk is no death.
@@ -185,6 +199,8 @@ void CoordinatorLink::beat() {
   heartbeat.set_damaged_messages(damaged.count);
   heartbeat.mutable_damage_from()->Assign(damaged.latest_senders.begin(), damaged.latest_senders.end());
   hooks_.describe(heartbeat);
+  if (heartbeat.has_held() && heartbeat.held().epoch() == tie_->agenda)
+    heartbeat.mutable_held()->clear_agenda();
   if (heartbeat.leaving()) model_copy_.leave();
   heartbeat.set_latest_epoch(std::max(heartbeat.latest_epoch(), latest_epoch_held_));
   wire::send(services_.network, tie_->coordinator, std::move(heartbeat));

@@ -46,6 +46,7 @@ class CoordinatorLink {
   void tick();
   void take_inventory();
   void add_inventory(wire::Heartbeat& heartbeat);
+  void note_broken_holds();
   void scan_disk();
   void tidy(const wire::Housekeeping& housekeeping);
   bool knows_better(const wire::Housekeeping::Keep& keep, uint64_t timeline) const;
@@ -57,6 +58,7 @@ class CoordinatorLink {
     uint64_t roll_call = 0;
     uint64_t inventory = 0;       ///< the version that the coordinator has
     uint64_t metadata_files = 0;  ///< the same for the list of metadata files
+    uint64_t agenda = 0;          ///< the epoch of the one that it has
     uint64_t housekeeping = 0;
     size_t nodes = 0;
     std::optional<Duration> heard;

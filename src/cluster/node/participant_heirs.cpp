@@ -6,6 +6,7 @@ namespace halo {
 /// Makes `layout_` that of the first state.
 std::optional<Inheritance> Participant::inherit(const wire::Begin& begin) {
   if (!is_heir()) return std::nullopt;
+  predecessor_ = topology_->replica_of(self_).name;
   Inheritance inheritance{id_, LayoutPath(0, layout_)};
   for (LayoutChange& change : parse_layout_changes(begin.inheritance().layouts()))
     inheritance.layouts.add(std::move(change));
@@ -31,7 +32,8 @@ void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
   for (const wire::Heirs::Heir& heir : message.heirs().all()) {
     plan.heirs->push_back({heir.node(), heir.id(), heir.saved_step(), heir.is_listening()});
     heirs_[heir.id()] = heir.address();
-    dismissed.erase(heir.id());
+    const bool is_new = dismissed.erase(heir.id()) == 0;
+    if (is_new && !heir.is_listening() && heir.id() != id_) forget_earlier_life(heir.address());
     if (!addresses_.contains(heir.id())) frames_.set_address(heir.id(), heir.address(), /*is_awaited=*/false);
   }
   for (const auto& heir : dismissed) {
@@ -66,7 +68,7 @@ void Participant::tell_progress() {
 }
 
 void Participant::handed_over() {
-  if (unconfirmed_) return confirm_replay();
+  if (is_unconfirmed_) return confirm_replay();
   if (!is_heir()) {
     // Not before the loop has sent the frames that are waiting for it, since the router is closed next.
     return services_.loop.post(lifetime_.guard([this] { role_ = Role::handed_over; }));
@@ -74,6 +76,11 @@ void Participant::handed_over() {
   role_ = Role::node;
   services_.log("has taken over at step {}, with the same digest, which took {:.2f} s", *reached_step_ + 1,
                 seconds_of(services_.loop.now() - *stepped_at_));
+}
+
+void Participant::report_dispute() {
+  dispute_.set_run(run());
+  dispute_.set_node(predecessor_);
 }
 
 void Participant::watch_heirs() {

@@ -11,8 +11,8 @@ using testing::HasSubstr;
 
 class Heirs : public Resizing {
  protected:
-  void begin(size_t nodes, const RunDefinition& definition) {
-    Resizing::begin(nodes, definition);
+  void begin(size_t nodes, const RunDefinition& definition, const NodeOptions& options = {}) {
+    Resizing::begin(nodes, definition, options);
     cluster->world.on_send = [this](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
       if (lane == Lane::halo) see_frame(from, to, peek_frame(message));
       if (lane == Lane::control) see_message(wire::open(message));
@@ -71,6 +71,33 @@ TEST_F(Heirs, ASpareWaitsIdleAndThenTakesARegionOverForOneSave) {
   expect_undisturbed_ending();
   EXPECT_EQ(digests, 1);
   EXPECT_FALSE(moved_space);
+}
+
+/// The rows outgrow their memory within a step or two, so the heirs are storing them as they take over.
+TEST_F(Heirs, KeepTheirRowsOnTheirOwnDisksAndCostNoRollback) {
+  RunDefinition definition = unbalanced(500);
+  definition.set_save_every(500);
+  (*definition.mutable_settings())["side"] = "40";
+  RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
+  frames.set_name("frames");
+  frames.set_every(1);
+  frames.set_sample(1);
+  (*definition.mutable_settings())["agents"] = "3000";
+  Resizing::begin(4, definition, {.save_memory_bytes = 4096});
+  add_spare();
+  add_spare();
+  std::set<std::string> rows_of_others;
+  const std::vector<sim::Machine*> leavers{cluster->followers()[0], cluster->followers()[1]};
+  for (size_t node = 0; node < 4; ++node) {
+    cluster->machine(node).faults.disk_fails = [&](const std::string& path) {
+      if (final_path(path).find(fmt::format("{}", first_heir_id)) != std::string::npos)
+        rows_of_others.insert(path);
+      return false;
+    };
+  }
+  drain(leavers);
+  EXPECT_THAT(rows_of_others, IsEmpty());
+  expect_undisturbed_ending();
 }
 
 TEST_F(Heirs, NoOtherNodeWaitsLongerThanItDoesAnyway) {
@@ -179,6 +206,34 @@ TEST_F(Heirs, TwoNodesThatCannotDoWithoutOneHandItOver) {
   EXPECT_EQ(digests, 1);
 }
 
+TEST_F(Heirs, TheNodeThatSavesTheGlobalValuesHandsOverBetweenSavesThatNeverPause) {
+  RunDefinition definition = unbalanced(100'000);
+  definition.set_save_every(1);
+  definition.set_copies(4);
+  begin(4, definition);
+  ASSERT_NE(&cluster->coordinator(), &cluster->machine(0)) << "the first node by name saves them";
+  add_spare();
+  start_draining({&cluster->machine(0)});
+  EXPECT_TRUE(cluster->world.run_until([&] { return draining == 0; }, 60s));
+  EXPECT_EQ(digests, 1);
+  EXPECT_EQ(epoch(), first_epoch);
+}
+
+TEST_F(Heirs, TheCoordinatorAndAnotherNodeAreDrainedTogetherWithNoRestore) {
+  begin(4, unbalanced(2000));
+  add_spare(), add_spare();
+  size_t restores = 0;
+  on_message = [&](const wire::Envelope& message) {
+    const wire::Begin& begin = message.begin();
+    restores += message.has_begin() && !begin.has_adoption() && !begin.has_inheritance() ? 1 : 0;
+  };
+  drain({cluster->followers()[0], &cluster->coordinator()});
+  cluster->expect_right_ending(*told);
+  EXPECT_EQ(restores, 0);
+  EXPECT_EQ(digests, 2);
+  EXPECT_THAT(told->rollbacks, IsEmpty());
+}
+
 TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
   for (const char* jump : jumps_of_both_recoveries) {
     SCOPED_TRACE(jump);
@@ -191,6 +246,45 @@ TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
     cluster->expect_right_ending(*told);
     EXPECT_THAT(told->rollbacks, SizeIs(1));
   }
+}
+
+TEST_F(Heirs, ASpareThatComesAfterALossOrADrainFillsThatPlaceAndNoMore) {
+  for (const bool is_lost : {true, false}) {
+    SCOPED_TRACE(is_lost);
+    begin(4, long_run(100'000));
+    is_lost ? cluster->followers()[0]->crash() : drain({cluster->followers()[0]});
+    cluster->world.run_for(20s);
+    sim::Machine &first = add_spare(), &second = add_spare();
+    cluster->world.run_for(30s);
+    EXPECT_GT(agents_on(first), 0);
+    EXPECT_EQ(agents_on(second), 0);
+  }
+}
+
+TEST_F(Heirs, ASpareThatIsTooWeakHidesNoOtherAndStaysASpare) {
+  begin(4, unbalanced(1500), {.threads = 2});
+  cluster->options.threads = 1;
+  sim::Machine& weak = add_spare();
+  cluster->options.threads = 2;
+  sim::Machine& fit = add_spare();
+  drain({cluster->followers()[0]});
+  await_agents(fit, 30);
+  cluster->world.run_for(10s);
+  EXPECT_EQ(agents_on(weak), 0);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
+TEST_F(Heirs, ANewcomerThatIsTooWeakHidesNoSpare) {
+  begin(4, unbalanced(1500), {.threads = 2});
+  add_spare();
+  cluster->options.threads = 1;
+  sim::Machine& leaver = *cluster->followers()[0];
+  cluster->add_node();
+  cluster->world.run_for(1s);
+  drain({&leaver});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
 }
 
 TEST_F(Heirs, OneWhoseCheckpointIsDroppedJoinsAsOthersDo) {
@@ -332,24 +426,60 @@ INSTANTIATE_TEST_SUITE_P(Anywhere, FaultInAHandOver,
 INSTANTIATE_TEST_SUITE_P(WithItsDigest, FaultInAHandOver,
                          testing::Values(std::tuple(Victim::leaver, Stage::lost_digest)));
 
-TEST_F(Heirs, OneThatComputesOtherBitsIsFoundOutAndNothingOfItIsUsed) {
-  begin(4, unbalanced(1200));
-  const ModelLoader load = cluster->options.load_model;
-  cluster->options.load_model = [load](ByteView plugin, Settings settings) {
-    settings["crowded"] = "1";
-    return load(plugin, settings);
-  };
-  sim::Machine& heir = add_spare();
-  on_frame = [&](sim::Machine& from, const Address&, const FrameHeader&) { EXPECT_NE(&from, &heir); };
-  on_message = [&](const wire::Envelope& message) {
-    if (message.heartbeat().heir_failures_size() != 0) cluster->world.after(50ms, [&] { heir.cut_power(); });
-    // It would step in the next epoch as any node does, with nothing to hold it to.
-    if (digests != 0 && message.has_begin()) heir.cut_power();
-  };
-  start_draining({cluster->followers()[0]});
+class HeirWithOtherBits : public Heirs {
+ protected:
+  /// Returns once it has been found out.
+  void drain_one_of(size_t nodes) {
+    begin(nodes, unbalanced(1800));
+    const ModelLoader load = cluster->options.load_model;
+    cluster->options.load_model = [load](ByteView plugin, Settings settings) {
+      settings["crowded"] = "1";
+      return load(plugin, settings);
+    };
+    heir = &add_spare();
+    on_frame = [&](sim::Machine& from, const Address&, const FrameHeader&) { EXPECT_NE(&from, heir); };
+    leaver = cluster->followers()[0];
+    start_draining({leaver});
+    cluster->await([&] { return digests != 0; });
+    sound_loader = load;
+  }
+
+  sim::Machine *heir = nullptr, *leaver = nullptr;
+  ModelLoader sound_loader;
+};
+
+TEST_F(HeirWithOtherBits, IsFoundOutAndNothingOfItIsUsed) {
+  drain_one_of(4);
   cluster->expect_right_ending(*told);
-  ASSERT_THAT(told->rollbacks, testing::Not(IsEmpty()));
+  ASSERT_THAT(told->rollbacks, SizeIs(1));
   EXPECT_THAT(told->rollbacks[0].reason(), HasSubstr("an heir has digest"));
+  EXPECT_THAT(cluster->status().runs(0).warning(),
+              testing::AllOf(HasSubstr(heir->address()), HasSubstr(leaver->address())));
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkFromACoordinatorThatComesJustThen) {
+  drain_one_of(5);
+  cluster->coordinator().crash();
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkAfterItAndTheCoordinatorHaveRestarted) {
+  drain_one_of(4);
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  sim::Machine& coordinator = cluster->coordinator();
+  heir->restart();
+  cluster->options.load_model = sound_loader;
+  coordinator.restart();
+  cluster->expect_right_ending(*told);
+}
+
+TEST_F(HeirWithOtherBits, GetsNoWorkThoughTheRunMustThenWaitForAMachine) {
+  drain_one_of(2);
+  cluster->world.run_for(30s);
+  EXPECT_THAT(cluster->status().runs(0).reason(), HasSubstr("may compute other bits"));
+  cluster->options.load_model = sound_loader;
+  cluster->add_node();
+  cluster->expect_right_ending(*told);
 }
 
 }  // namespace

@@ -157,6 +157,56 @@ TEST_F(LostRegions, AreReplayedOneAfterAnotherIfAStepIsSavedBetween) {
   expect_only_replays(4);
 }
 
+TEST_F(LostRegions, OfYoungReplacementsAreReplayedToo) {
+  begin(5, moving(700, 30), 0);
+  sim::Machine* victim = cluster->followers()[0];
+  for (size_t losses_so_far = 0; losses_so_far < 4; ++losses_so_far) {
+    await_save(), await_save(), await_save();
+    cluster->await([&] { return told->progress > told->saved.back().step() + 5; });
+    victim->crash();
+    victim = &cluster->add_node();
+    cluster->await([&] { return told->rollbacks.size() > losses_so_far; });
+  }
+  expect_only_replays(4);
+}
+
+TEST_F(LostRegions, AreNotRestoredAgainForANodeThatComesWhenASpareHasThePlace) {
+  RunDefinition definition = long_run(200, "0");
+  definition.set_save_every(20);
+  begin(4, definition);
+  await_save();
+  cause(Loss::killed);
+  cluster->await([&] { return !restoring_epochs.empty(); });
+  spare->faults.compute_slowdown = 1000;
+  cluster->add_node();
+  cluster->world.run_for(3s);
+  spare->faults.compute_slowdown = 1;
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(restoring_epochs, SizeIs(1));
+}
+
+TEST_F(LostRegions, AreReplayedUnlessANodeHasDiedInAStepThatIsNotStoredYet) {
+  for (const uint64_t deaths_step : {10, 25}) {
+    replays.clear();
+    RunDefinition definition = long_run(200);
+    definition.set_save_every(200);
+    definition.add_keep_steps(20);
+    begin(4, definition, 0);
+    cluster->await([&] { return !told->saved.empty(); });
+    Death& death = cluster->options.last_death.emplace();
+    death.set_run(cluster->status().runs(0).run());
+    death.set_epoch(first_epoch);
+    death.set_step(deaths_step);
+    death.set_cause(Death::KILLED);
+    cluster->options.is_spare = true;
+    cluster->add_node();
+    cluster->world.run_for(2s);
+    cause(Loss::killed);
+    cluster->expect_right_ending(*told);
+    EXPECT_EQ(replays.size(), deaths_step <= 20 ? 1 : 0) << deaths_step;
+  }
+}
+
 TEST_F(LostRegions, WithNoReplacementRollAllBack) {
   begin(4, moving(200, 20), 0);
   cause(Loss::killed);
@@ -170,6 +220,67 @@ TEST_F(LostRegions, OfAModelWithMovesOfAnyLengthRollAllBack) {
   cause(Loss::killed);
   cluster->expect_right_ending(*told);
   EXPECT_TRUE(replays.empty());
+}
+
+TEST_F(LostRegions, DoNotGoBackToANodeWhoseBitsTheReplayHasRefuted) {
+  cluster.emplace(3);
+  cluster->options.load_model = [load = cluster->options.load_model](ByteView plugin, Settings settings) {
+    settings["crowded"] = "1";
+    return load(plugin, settings);
+  };
+  sim::Machine& faulty = cluster->add_node();
+  cluster->world.run_for(5s);
+  cluster->submit(long_run(300, "5"));
+  told = &cluster->watch();
+  cluster->await([&] { return told->progress > 20; });
+  ASSERT_THAT(told->saved, IsEmpty());
+  faulty.crash();
+  faulty.start();
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(cluster->status().runs(0).warning(), testing::HasSubstr(faulty.address()));
+}
+
+/// The stand-ins have many steps to make, and are slowed down.
+class LongReplay : public LostRegions {
+ protected:
+  void begin_it() {
+    RunDefinition definition = long_run(100'000);
+    definition.set_save_every(100'000);
+    definition.add_keep_steps(20);
+    begin(6, definition);
+    cluster->await([&] { return told->progress > 400; });
+    lost = cluster->followers()[1];
+    cluster->world.conditions().compute = {40ms, 50ms};
+    lost->crash();
+    cluster->await([&] { return !replays.empty(); });
+    cluster->world.run_for(15s);
+    ASSERT_THAT(restoring_epochs, IsEmpty());
+    ASSERT_EQ(cluster->status().runs(0).step(), 20) << "the replay was too short to show anything";
+  }
+
+  sim::Machine* lost = nullptr;
+};
+
+TEST_F(LongReplay, DoesNotPutOffTheCopiesThatWereLostWithTheNode) {
+  begin_it();
+  EXPECT_EQ(cluster->status().runs(0).copies(), 2);
+}
+
+TEST_F(LongReplay, IsGivenAsTheReasonWhyTheRunStandsStill) {
+  begin_it();
+  const auto tells_of_it = testing::HasSubstr("replaying the region of node " + lost->address());
+  EXPECT_THAT(cluster->status().runs(0).reason(), tells_of_it);
+  EXPECT_THAT(cluster->reasons_to_wait, testing::Contains(tells_of_it));
+}
+
+TEST_F(LostRegions, WhoseRestoreIsLongHaveThatGivenAsTheReason) {
+  begin(4, moving(100'000, 20), 0);
+  await_save();
+  cause(Loss::killed);
+  cluster->await([&] { return !restoring_epochs.empty(); });
+  cluster->world.conditions().compute = {10s, 11s};
+  cluster->world.run_for(20s);
+  EXPECT_THAT(cluster->status().runs(0).reason(), testing::HasSubstr("restoring step"));
 }
 
 enum class Victim : uint8_t { heir, host, other_survivor, coordinator, link };

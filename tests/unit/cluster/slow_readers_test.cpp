@@ -78,6 +78,21 @@ TEST_F(HeldSave, OutlastsARestartOfEachNodeInTurn) {
   EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
 }
 
+TEST_F(HeldSave, WhoseReaderEndsWhileThereIsNoCoordinatorHoldsNoForgetUp) {
+  const uint64_t run = catalogue.run.id();
+  go_on_for(5s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
+  sim::Machine& coordinator = cluster.coordinator();
+  cluster.world.store().available = false;
+  coordinator.crash();
+  reader.crash();
+  cluster.world.run_for(2 * Hold::grace);
+  cluster.world.store().available = true;
+  coordinator.start();
+  EXPECT_FALSE(
+      cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(run, done); }).refusal);
+}
+
 /// No node then has the reader's connection, and the coordinator has changed.
 class UnseenHold : public HeldSave {
  protected:
@@ -103,6 +118,22 @@ TEST_F(UnseenHold, KeepsItsSaveUntilTheReaderWakesAndEnds) {
   reader.crash();
   go_on_for(2 * Hold::grace);
   EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(UnseenHold, KeepsItsRunFromBeingForgottenUntilTheReaderWakesAndEnds) {
+  const uint64_t run = catalogue.run.id();
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
+  bool is_forgotten = false;
+  cluster.client().forget(run, [&](const auto&) { is_forgotten = true; });
+  cluster.world.run_for(3 * Hold::grace);
+  cluster.coordinator().restart();
+  cluster.world.run_for(3 * Hold::grace);
+  ASSERT_FALSE(is_forgotten);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+  reader.resume();
+  cluster.world.run_for(Hold::grace);
+  reader.crash();
+  cluster.await([&] { return is_forgotten; });
 }
 
 TEST_F(UnseenHold, IsNotEndedByAnotherReaderOfItsSave) {

@@ -106,6 +106,8 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   member.joined = services_.loop.now();
   member.has_suspect_disk = suspects_.is_sentenced({Suspect::disk, status.name()});
   if (heartbeat.has_blamed_itself()) suspects_.sentence({Suspect::node, status.name()}, member.joined);
+  if (heartbeat.has_slow_link() && member.is_stranger)
+    suspects_.sentence_for_link(status.name(), member.joined);
   awaits_expected_ &= members_.size() < expected_nodes_;
   ++unanswered_;
   services_.log("node {} has joined", status.name());
@@ -179,6 +181,9 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   const double idle_seconds = heartbeat.seconds_since_step();
   if (idle_seconds >= 0 && idle_seconds < 1e9)
     member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
+  const wire::Held &held = heartbeat.held(), &known = member.latest.held();
+  if (known.has_agenda() && !held.has_agenda() && held.epoch() == known.epoch())
+    heartbeat.mutable_held()->set_allocated_agenda(member.latest.mutable_held()->release_agenda());
   member.latest = std::move(heartbeat);
   if (member.has_notice()) set_deadline(member.name(), member.latest.seconds_left());
   member.link_broken = false;
@@ -194,7 +199,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (lists_metadata_files) hooks_.listed_metadata_files(member);
   google::protobuf::RepeatedPtrField<wire::Heartbeat::Copy>().Swap(member.inventory.mutable_copies());
   member.inventory.clear_removed();
-  if (member.latest.has_fault() || member.latest.has_death() || !member.latest.heir_failures().empty())
+  if (member.latest.has_fault() || member.latest.has_death() || member.latest.has_dispute() ||
+      !member.latest.heir_failures().empty())
     hooks_.faulty(member);
   if (member.latest.fault().kind() == wire::FaultReport::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
@@ -496,12 +502,15 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   if (!member) return heartbeat_reply;
   heartbeat_reply.set_inventory(member->inventory.version());
   heartbeat_reply.set_metadata_files(member->metadata_files.version());
+  if (member->latest.held().has_agenda()) heartbeat_reply.set_agenda(member->latest.held().epoch());
   heartbeat_reply.set_leave(member->leaving);
   if (member->awaits_folder_id()) heartbeat_reply.set_folder_id(member->issued_folder_id);
   heartbeat_reply.set_may_end(member->may_end);
   if (member->leaving || member->may_end || member->awaits_folder_id())
     heartbeat_reply.set_incarnation(member->latest.incarnation());
   if (member->owes_speed_test()) heartbeat_reply.set_speed_test(member->speed_test);
+  if (member->load_test.id() != 0) *heartbeat_reply.mutable_load_test() = member->load_test;
+  heartbeat_reply.set_has_slow_link(suspects_.is_sentenced({Suspect::slow_link, member->name()}));
   if (member->owes_link_test()) {
     heartbeat_reply.mutable_link_test()->set_id(member->link_test);
     for (const auto& [address, name] : names_) heartbeat_reply.mutable_link_test()->add_peers(address);
