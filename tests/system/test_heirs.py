@@ -99,8 +99,7 @@ def test_a_drain_ends_though_its_heir_is_lost(make_cluster):
 
 def test_a_spare_steps_in_the_place_of_a_lost_node(make_cluster):
     cluster = make_cluster(4).begin(jumpers(40), save_every=20)
-    spare = add_spare(cluster)
-    lost = cluster.role("other")
+    lost, spare = cluster.role("other"), add_spare(cluster)
     lost.cut_power()
     cluster.goes_on(cluster.without(lost))
     wait_until(lambda: agents_on(cluster, spare) > 0, "agents on the spare")
