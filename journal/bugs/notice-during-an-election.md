@@ -9,6 +9,7 @@
 **Fix.** A node ends at once only if it has had no coordinator for 8 s already. It then waits for a tenth of its notice, and 8 s at least.
 
 **What failed.** The tenth alone made the last nodes of a cluster that is shut down whole wait a minute, which `AWholeClusterDoesNotWaitItsNoticeOutAndGoesOnWhenItReturns` refuses. So the longer wait holds only while the store works, without which nobody can be elected.
+A first form of the test paused all voters and wanted the longer wait then too. A node cannot tell that from a cluster that is shut down, so the test now cuts only the coordinator off. With no quorum the wait is 8 s, as it was.
 
 **Test.** `Deadlines.ANoticeThatComesAsTheCoordinatorResignsCostsNoStep`, `Deadlines.ANodeWaitsATenthOfALongNoticeForACoordinator`, and the long case `reports/shutdown_after_notice_loses_the_node`.
 

@@ -236,7 +236,7 @@ def repeated_step(job, told, noted):
 
     own = wait_for("a save", computed)[0]
     first = job.events("saved")[0]["step"]
-    return own if own <= told else first if first <= min(told, noted) else None
+    return own if own <= told else first if first < told or first <= min(told, noted) else None
 
 
 def goes_on_from(told, noted=math.inf):
