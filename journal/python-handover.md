@@ -11,11 +11,9 @@ So edits went unnoticed, `check` left CPython out, and `interpret` read a table 
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
-| A file's inputs | Those with a translated function; **all the user's modules that it loads, and the files that it only reads** | Its process does nothing else, and an audit hook hears each `open`. Files that a C library opens, as HDF5 does, are not heard |
+| A file's inputs | Those with a translated function; **all the user's modules that it loads, and the files that it reads** | Its process does nothing else, and an audit hook hears each `open`. Files that a C library opens, as HDF5 does, are not heard |
 | A class's inputs | All the user's modules in the process; **those that its files import, directly or not** | The others may be anything, and an archive would publish them |
 | A class's data | An audit hook from the import of halosim on; guess from the texts in its source; **unknown** | A hook can never be removed, and slows the user's whole process. A guess would take outputs for inputs. This is a known issue |
 | Names and lines in the C++ | Move them to a section that no comparison reads; **leave them, and compare a hash of the text without them** | The section would change every translation, and every run of 0.4.0 would then differ from its own file |
 | Values for CPython | Parse them again in Python; take only exact types; **ask the command's decoder** | The manual offers DataFrames. `serve-oracle` decodes by a declaration, so nothing is compiled |
 | CPython for a class | The client compares; **the command asks the client, over its standard input** | The budget and the comparison stay in one place |
-
-A module of constants that was edited between its import and the run of a class is stored as it is then, and not as it was loaded. The C++ has the loaded values.

@@ -771,3 +771,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [table-with-two-whole-rates-is-refused.md](table-with-two-whole-rates-is-refused.md) | Two whole numbers among rates were refused |
 | [u64-fails-within-its-range.md](u64-fails-within-its-range.md) | Arithmetic on a u64 failed within its range |
 | [model-under-pytest-is-called-edited.md](model-under-pytest-is-called-edited.md) | A model in a file of pytest was called edited |
+| [upgraded-chain-refuses-its-python-model.md](upgraded-chain-refuses-its-python-model.md) | An upgraded chain refused its own Python model |
+| [script-cannot-branch-its-run.md](script-cannot-branch-its-run.md) | A script could not branch its run once it had grown |
+| [edited-data-of-a-file-goes-unnoticed.md](edited-data-of-a-file-goes-unnoticed.md) | Some data that a model's file read went unnoticed |
+| [module-edited-before-the-run.md](module-edited-before-the-run.md) | A module that was edited before the run was stored as its source |

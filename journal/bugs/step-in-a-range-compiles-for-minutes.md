@@ -6,7 +6,7 @@
 
 **The cause.** Each item became a comparison or a branch.
 
-**The fix.** `in` of a range is arithmetic, and over 16 constants of one type are an array. A line that still makes over 20,000 statements is refused.
+**The fix.** `in` of a range is arithmetic, and over 256 constants of one type are an array. Shorter ones are written as before. A line that still makes over 20,000 statements is refused.
 
 **The tests.** `test_translated_objects.py`; `tests/cases/study/step_in_a_range_compiles_for_minutes.py`.
 

@@ -6,6 +6,7 @@ has a `question`, the results under CPython. halosim/lang/handover.py describes 
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import io
 import linecache
@@ -13,7 +14,7 @@ import os
 import signal
 import sys
 import types
-from importlib.util import decode_source
+from importlib.util import decode_source, source_from_cache
 from pathlib import Path
 from typing import Any
 
@@ -51,14 +52,23 @@ def model_in(file: Path) -> Any:
     return models.pop()
 
 
-def watch_files() -> dict[str, bool]:
-    """Gives the files that are opened from now on, each with whether it has only been read."""
-    opened: dict[str, bool] = {}
+def watch_files() -> set[str]:
+    """Gives the files that are opened for reading from now on."""
+    opened: set[str] = set()
+    headers = str(
+        Path(__file__).parents[2] / "include/halo"
+    )  # halosim reads those to call exp() and the like
 
     def hear(event: str, details: tuple[Any, ...]) -> None:
-        if event == "open" and isinstance(details[0], (bytes, str, os.PathLike)):
+        is_read = event == "sqlite3.connect" or (
+            event == "open" and not details[2] & (os.O_TRUNC | os.O_WRONLY)
+        )
+        if is_read and isinstance(details[0], (bytes, str, os.PathLike)):
             path = os.path.abspath(os.fsdecode(details[0]))
-            opened[path] = opened.get(path, True) and not details[2] & (os.O_RDWR | os.O_WRONLY)
+            with contextlib.suppress(ValueError):
+                path = source_from_cache(path) if path.endswith(".pyc") else path
+            if not path.startswith(headers):
+                opened.add(path)
 
     sys.addaudithook(hear)
     return opened
@@ -73,11 +83,8 @@ def answer_for(file: str, question: Path) -> bytes:
     os.environ["HALO_TRANSLATING"] = loading + mark
     if question.exists():
         return bytes(handover.results_of(model_in(Path(file)), question.read_text(encoding="utf-8")))
-    before, opened = set(sys.modules), watch_files()
-    model = model_in(Path(file))
-    read = [path for path, is_only_read in list(opened.items()) if is_only_read]
-    read += [handover.file_of(module) for name, module in list(sys.modules.items()) if name not in before]
-    answer, notes = handover.translation_of(model, read)
+    opened = watch_files()
+    answer, notes = handover.translation_of(model_in(Path(file)), list(opened))
     for note in notes:
         print(f"Note: {note}")
     return bytes(answer)

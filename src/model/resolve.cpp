@@ -45,6 +45,7 @@ BuiltModel resolve_python(const fs::path& file, const std::string& compiler) {
   built.source.mutable_files(0)->set_meaning(translation.meaning);
   if (built.source.has_text_checksum()) built.source.set_text_checksum(translation.meaning);
   built.source.mutable_files()->Add(translation.input.begin(), translation.input.end());
+  note_inputs(built.source);
   return built;
 }
 

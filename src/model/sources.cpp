@@ -288,7 +288,14 @@ stored::File file_at(const fs::path& path, ByteView content) {
   return file;
 }
 
-std::vector<std::string> edited_files(const stored::Source& source) {
+namespace {
+
+/// Has a Source for each set of files that was translated to that.
+fs::path inputs_with_meaning(uint64_t meaning) {
+  return cache_folder() / "sources" / fmt::format("inputs-{:016x}", meaning);
+}
+
+std::vector<std::string> files_with_other_bytes(const stored::Source& source) {
   std::vector<std::string> edited;
   const auto look_at = [&](const stored::File& file) {
     if (!fs::path(file.path()).is_absolute() || file.has_meaning()) return;  // That is only in the cache.
@@ -305,6 +312,59 @@ std::vector<std::string> edited_files(const stored::Source& source) {
     if (is_input_of_translation(file)) look_at(file);
   }
   look_at(source.given_plugin());
+  return edited;
+}
+
+/// Whether the files, as they are now, are known to give the same translation.
+bool translate_alike(const std::vector<std::string>& edited, const stored::Source& source) {
+  if (!has_files(source) || !source.files(0).has_meaning()) return false;
+  std::error_code none_known;
+  for (const fs::path& entry :
+       fs::directory_iterator(inputs_with_meaning(source.files(0).meaning()), none_known)) {
+    stored::Source known;
+    if (!is_own_entry(entry) || !known.ParseFromString(string_of(read_file(entry)))) continue;
+    const auto is_among = [&](const std::string& path) {
+      return std::ranges::count(known.files(), path, &stored::File::path) != 0;
+    };
+    if (std::ranges::all_of(edited, is_among) && files_with_other_bytes(known).empty()) return true;
+  }
+  return false;
+}
+
+std::multiset<uint64_t> inputs_of_translation(const stored::Source& source) {
+  std::multiset<uint64_t> checksums;
+  for (const stored::File& file : source.files()) {
+    if (is_input_of_translation(file)) checksums.insert(file.checksum());
+  }
+  return checksums;
+}
+
+/// halo 0.4 wrote other C++ for some models, and noted no meaning. Then only the same Python tells.
+bool has_same_python_as_before(const stored::Source& then, const stored::Source& now) {
+  const std::multiset<uint64_t> inputs = inputs_of_translation(then);
+  return !inputs.empty() && inputs == inputs_of_translation(now) && !then.files(0).has_meaning() &&
+         now.files(0).has_meaning();
+}
+
+}  // namespace
+
+void note_inputs(const stored::Source& translated) {
+  stored::Source inputs;
+  for (const stored::File& file : translated.files()) {
+    if (is_input_of_translation(file)) (*inputs.add_files() = file).clear_content();
+  }
+  const std::string bytes = inputs.SerializeAsString();
+  const fs::path folder = inputs_with_meaning(translated.files(0).meaning());
+  const ScratchFolder scratch = scratch_in_cache();
+  write_file(scratch / "inputs", view_of(bytes));
+  fs::permissions(scratch / "inputs", fs::perms::owner_read | fs::perms::owner_write);
+  fs::create_directories(folder);
+  fs::rename(scratch / "inputs", folder / fmt::format("{:016x}", checksum(view_of(bytes))));
+}
+
+std::vector<std::string> edited_files(const stored::Source& source) {
+  std::vector<std::string> edited = files_with_other_bytes(source);
+  if (!edited.empty() && translate_alike(edited, source)) edited.clear();
   return edited;
 }
 
@@ -332,6 +392,7 @@ std::string compiler_version_of(const stored::Source& source) {
 
 std::vector<std::string> differences_between(const stored::Source& then, const stored::Source& now) {
   std::vector<std::string> differences;
+  if (has_same_python_as_before(then, now) && options_of(then) == options_of(now)) return differences;
   const auto name_of = [](const stored::File& file) { return fs::path(file.path()).filename().string(); };
   const auto lacks = [](const stored::Source& source, const stored::File& file) {
     return std::ranges::none_of(source.files(),

@@ -26,7 +26,11 @@ stored::Source source_of_shipped(const std::string& name);
 /// Without the content.
 stored::File file_at(const std::filesystem::path& path, ByteView content);
 
-/// The paths at which this machine has a file with other bytes than the model was built from.
+/// Notes in the cache that these files of Python give this translation.
+void note_inputs(const stored::Source& translated);
+
+/// The paths at which this machine has a file with other bytes than the model was built from. None if those
+/// are Python that has since been translated to the same.
 std::vector<std::string> edited_files(const stored::Source& source);
 
 /// Whether anything is known of the files, with their content or without.

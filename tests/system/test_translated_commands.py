@@ -231,7 +231,7 @@ def test_the_model_of_the_manual_runs_under_cpython_as_translated(path, run_dir)
 DOSED = """import enum, json, pathlib
 from halosim.lang import *
 from rates import RATE
-SCALE = json.loads(pathlib.Path(__file__).with_name("scale.json").read_text())
+SCALE = json.loads(pathlib.Path(__file__).with_name("scale.json").read_text()) * exp(0.0)
 class Drug(enum.IntEnum):
     none, taxol = 0, 1
 class Dose(Record):
@@ -294,6 +294,7 @@ def test_values_mean_the_same_to_a_run_to_cpython_and_to_the_client(dosed, run_d
 
 def test_a_run_knows_all_that_its_python_has_read_and_is_built_again_without_it(dosed, earlier, run_dir):  # noqa: F811
     run(Scenario(dosed, 1), run_dir, program=earlier)
+    assert "/include/" not in halo("describe", run_dir, "--sources").output  # an upgrade changes those
     for name in ("rates.py", "scale.json"):
         text = (read := dosed.with_name(name)).read_text()
         read.write_text(text + "\n")

@@ -5,80 +5,21 @@ An answer is a row of parts, each followed by a zero byte, or else the text of a
 
 from __future__ import annotations
 
-import ast
-import contextlib
 import importlib.util
-import inspect
 import os
-import sys
-import sysconfig
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
-import halosim
 from halosim.errors import HaloError
 from halosim.installation import cached_source
 from halosim.lang import Interpreted, Model, translate
+from halosim.lang.imported import PACKAGE, is_users, modules_behind
 from halosim.lang.model import parameters_of
 from halosim.lang.oracle.digest import digest, digest_of_rows
 from halosim.lang.oracle.given import value_of
 
-PACKAGE = halosim.__path__[0]
-INSTALLED = (
-    *(os.path.join(os.path.realpath(each), "") for each in (PACKAGE, sysconfig.get_path("stdlib"))),
-    "/dev/", "/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/",
-)  # fmt: skip
 MOST_DATA_BYTES = 2**30  # the command reads each file whole, whenever the run goes on
-
-
-def is_users(path: str) -> bool:
-    """Like the headers of the system, installed packages and their caches are no part of a model."""
-    real = os.path.realpath(path)
-    folders = {"site-packages", "dist-packages", "__pycache__", ".cache"}.intersection(Path(real).parts)
-    return os.path.isfile(real) and not real.startswith(INSTALLED) and not folders
-
-
-def text_in(module: Any, name: str) -> str:
-    """To ask a lazy module in the usual way would load it."""
-    found = inspect.getattr_static(module, name, "")
-    return found if isinstance(found, str) else ""
-
-
-def file_of(module: Any) -> str:
-    """Empty if it is not the user's."""
-    return file if is_users(file := text_in(module, "__file__")) else ""
-
-
-def imported_by(text: str, package: str) -> Iterator[str]:
-    """Names that may be those of modules."""
-    with contextlib.suppress(ImportError, SyntaxError, ValueError):
-        for node in ast.walk(ast.parse(text)):
-            if isinstance(node, (ast.Import, ast.ImportFrom)):
-                start = ""
-                if isinstance(node, ast.ImportFrom):
-                    start = importlib.util.resolve_name("." * node.level + (node.module or ""), package) + "."
-                for words in (f"{start}{each.name}".split(".") for each in node.names):
-                    yield from (".".join(words[: count + 1]) for count in range(len(words)))
-
-
-def modules_behind(model: type[Model], texts: dict[str, str]) -> list[str]:
-    """The user's files that those texts import, directly or not. A notebook's imports may be in any cell."""
-    packages = {text_in(x, "__file__"): text_in(x, "__package__") for x in list(sys.modules.values())}
-    names = model._origin.names
-    waiting = [(text, packages.get(file, names.get("__package__") or "")) for file, text in texts.items()]
-    waiting += [(cell, "") for cell in names.get("_ih", ())]
-    found: list[str] = []
-    while waiting:
-        for name in imported_by(*waiting.pop()):
-            if (file := file_of(sys.modules.get(name))) and file not in found:
-                found.append(file)
-                if file.endswith(".py"):
-                    waiting.append(
-                        (importlib.util.decode_source(Path(file).read_bytes()), packages.get(file, ""))
-                    )
-    return found
 
 
 def as_on_disk(path: str, text: str) -> bytes:
@@ -105,9 +46,9 @@ def translation_of(model: type[Model], also_read: Iterable[str] = ()) -> tuple[b
         for path, text in result.files.items()
         if os.path.isfile(path)
     }
-    for path in sorted(
-        map(os.path.abspath, {*modules_behind(model, result.files), *filter(is_users, also_read)})
-    ):
+    for path, text_as_loaded in sorted(modules_behind(result.files, model._origin.names).items()):
+        files.setdefault(os.path.abspath(path), text_as_loaded)
+    for path in sorted(set(filter(is_users, also_read))):
         if os.path.getsize(path) > MOST_DATA_BYTES:
             notes.append(f"{path} is so large that an edit of it will not be noticed")
         elif path not in files:

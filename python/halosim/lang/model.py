@@ -27,6 +27,7 @@ from halosim.lang.fields import (
     u64,
 )
 from halosim.lang.images import Image
+from halosim.lang.imported import modules_behind
 from halosim.lang.numbers import Vec3, f32
 from halosim.lang.records import stored
 from halosim.lang.world import Box, PerAxis, World
@@ -133,6 +134,10 @@ class Model(Declared):
     kinds: ClassVar[Sequence[type[Agent]]] = ()
     on_lanes: ClassVar[bool] = True
     """False runs all rules and terms for one agent at a time. That changes no result."""
+
+    def __init_subclass__(cls) -> None:
+        super().__init_subclass__()
+        modules_behind({cls._origin.file: cls._origin.text}, cls._origin.names)  # before any is edited
 
     @property
     def steps(self) -> int:

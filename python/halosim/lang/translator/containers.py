@@ -31,12 +31,14 @@ from halosim.lang.translator.values import (
     type_of,
 )
 
+MOST_BRANCHES = 256  # Up to so many constants, a choice among them compiles soon enough, and stays on lanes.
+
 
 def item(t: Context, items: tuple[Any, ...], index: Any) -> Any:
     at = places.index_in(t, index, len(items) or t.refuse("IndexError: there are no items"))
     if at.low == at.high:
         return items[at.low]
-    is_long_table = is_static(items) and len(items) > loops.MOST_UNROLLED
+    is_long_table = is_static(items) and len(items) > MOST_BRANCHES
     if {type_of(each) for each in items[at.low : at.high + 1]} == {int, float}:
         items = tuple(as_real(t, each) for each in items)
     if is_long_table and (found := from_table(t, items, at)):

@@ -154,7 +154,7 @@ def is_in_range(t: Context, item: Value, items: range) -> Any:
 def is_among(t: Context, item: Any, items: Any) -> Any:
     if isinstance(items, Dictionary):
         return arithmetic.compare(t, "!=", containers.number_of(t, items, item), 0)
-    if isinstance(items, range) and items[loops.MOST_UNROLLED :] and type_of(item) in (int, bool):
+    if isinstance(items, range) and items[containers.MOST_BRANCHES :] and type_of(item) in (int, bool):
         return int(item) in items if is_static(item) else is_in_range(t, arithmetic.to_int(t, item), items)
     if is_enum(items) and (type_of(item) is not int or t.lift(item).tag is not items):
         t.refuse(f"only some versions of Python find a number in an enum: write x in (*{items.__name__},)")
