@@ -87,7 +87,7 @@ int run_in_shell(const std::string& command, std::string* output) {
 std::string read_to_end(int descriptor) {
   std::string text;
   std::array<char, 4096> buffer{};
-  for (ssize_t count = 0; (count = read(descriptor, buffer.data(), buffer.size())) != 0;) {
+  for (ssize_t count = 0; (count = ::read(descriptor, buffer.data(), buffer.size())) != 0;) {
     if (count < 0 && errno != EINTR) break;
     if (count > 0) text.append(buffer.data(), static_cast<size_t>(count));
   }
