@@ -775,3 +775,6 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [script-cannot-branch-its-run.md](script-cannot-branch-its-run.md) | A script could not branch its run once it had grown |
 | [edited-data-of-a-file-goes-unnoticed.md](edited-data-of-a-file-goes-unnoticed.md) | Some data that a model's file read went unnoticed |
 | [module-edited-before-the-run.md](module-edited-before-the-run.md) | A module that was edited before the run was stored as its source |
+| [replay-reuses-the-lost-id.md](replay-reuses-the-lost-id.md) | A replay gave its heir the id of the lost stepper, and the survivors spun |
+| [constants-own-comparison-is-passed-over.md](constants-own-comparison-is-passed-over.md) | A constant's own comparison was passed over |
+| [temporary-data-refuses-the-model.md](temporary-data-refuses-the-model.md) | Temporary data, and a cube, refused a sound model |
