@@ -75,6 +75,7 @@ Translation translation_of(const fs::path& file) {
   Translation translation{.cpp = parts.at(0), .meaning = std::stoull(parts.at(1))};
   for (size_t at = 2; at + 1 < parts.size(); at += 2) {
     const std::string &path = parts[at], &text = parts[at + 1];
+    if (text.empty() && !fs::exists(path)) continue;  // such as a temporary file
     stored::File& input = translation.input.emplace_back(text.empty() ? file_at(path, read_file(path))
                                                                       : file_at(path, view_of(text)));
     input.set_is_read_by_python(true);

@@ -38,8 +38,8 @@ def _part(cls: Class) -> Class:
 class _Settings:
     def __post_init__(self) -> None:
         """Each number gets the type that it has in C++, as in a field."""
-        for name, hint in type(self).__annotations__.items():
-            if convert := {"bool": bool, "f32": f32, "float": float}.get(hint):
+        for name, declared in getattr(self, "__dataclass_fields__", {}).items():
+            if convert := {"bool": bool, "f32": f32, "float": float}.get(declared.type):
                 vars(self)[name] = convert(getattr(self, name))
 
 

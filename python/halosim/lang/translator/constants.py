@@ -41,11 +41,11 @@ OF_MAKING = (
     "__copy__", "__deepcopy__", "__delattr__", "__getnewargs__", "__getstate__", "__init__", "__new__",
     "__post_init__", "__reduce__", "__replace__", "__setattr__", "__setstate__",
 )  # fmt: skip
-# Of an object that is no tuple, CPython compares two constants, and the other uses are refused by its type.
+# On an object that is no tuple, CPython calls these if all operands are constants. Or else they are refused.
 OF_OPERATORS = (
-    "__add__", "__call__", "__contains__", "__eq__", "__ge__", "__getitem__", "__gt__", "__hash__",
-    "__iter__", "__le__", "__len__", "__lt__", "__mul__", "__ne__", "__neg__", "__radd__", "__rmul__",
-    "__sub__", "__truediv__",
+    "__abs__", "__add__", "__bool__", "__call__", "__contains__", "__eq__", "__float__", "__ge__",
+    "__getitem__", "__gt__", "__hash__", "__int__", "__iter__", "__le__", "__len__", "__lt__", "__mul__",
+    "__ne__", "__neg__", "__radd__", "__rmul__", "__sub__", "__truediv__",
 )  # fmt: skip
 KEYS = "a dictionary's keys must be constants: texts, ints, members of an IntEnum, or tuples of those"
 
@@ -102,7 +102,11 @@ def flaw_of_object(cls: type) -> str | None:
     if is_enum(cls) or (cls.__module__.startswith("halosim.") and dataclasses.is_dataclass(cls)):
         return flaw_of_class(cls)
     is_built_on = [
-        base for base in cls.__mro__ if base.__module__ == "builtins" or is_halos(base) or is_record(base)
+        base
+        for base in cls.__mro__
+        if base.__module__ == "builtins"
+        or is_record(base)
+        or (is_halos(base) and not dataclasses.is_dataclass(cls))
     ]
     if not set(is_built_on) <= {object, tuple}:
         return f"{what} cannot be a constant: use numbers, tuples, lists, dictionaries or a dataclass"

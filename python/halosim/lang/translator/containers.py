@@ -28,6 +28,7 @@ from halosim.lang.translator.values import (
     is_static,
     numpy_of,
     numpy_of_one_of,
+    pythons,
     type_of,
 )
 
@@ -84,6 +85,14 @@ def chosen(t: Context, choice: Choice, part_of: Callable[[Any], Any]) -> Any:
     return paths.choose(t, choice, part_of)
 
 
+def flattened(array: Array) -> tuple[list[int], tuple[Any, ...]]:
+    """Its shape, and its numbers with the last index changing fastest."""
+    shape, parts = [len(array.items)], array.items
+    while parts and isinstance(parts[0], Array):
+        shape, parts = [*shape, len(parts[0].items)], tuple(each for part in parts for each in part.items)
+    return shape, parts
+
+
 def of_array(t: Context, array: Array, index: Any) -> Any:
     def indexed(part: Any, indices: tuple[Any, ...]) -> Any:
         if not indices:
@@ -95,6 +104,14 @@ def of_array(t: Context, array: Array, index: Any) -> Any:
         at = places.index_in(t, indices[0], len(part.items))
         if at.low == at.high:
             return indexed(part.items[at.low], indices[1:])
+        shape, numbers = flattened(part)
+        if len(numbers) > MOST_BRANCHES and list(map(type_of, indices)) == [int] * len(shape):
+            for size, each in zip(shape[1:], indices[1:]):
+                start = arithmetic.binary(t, "*", pythons(at), size)
+                at = integers.settled(
+                    t, arithmetic.binary(t, "+", start, pythons(places.index_in(t, each, size)))
+                )
+            return item(t, numbers, at)
         return paths.choose(t, Choice(at, part.items, t.body), lambda each: indexed(each, indices[1:]))
 
     return indexed(array, index if isinstance(index, tuple) and type(index) is not List else (index,))

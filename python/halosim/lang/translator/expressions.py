@@ -165,7 +165,9 @@ def is_among(t: Context, item: Any, items: Any) -> Any:
         # Python takes a NaN to be in a list that has the very same object.
         if type_of(item) not in (int, bool, Id) and not (is_static(each) and each == each):
             t.refuse("`in` takes ints, ids, or a tuple of constants: write a == b or a == c")
-        found = arithmetic.binary(t, "|", found, arithmetic.compare(t, "==", item, each))
+        is_constant = is_static((item, each)) and not isinstance(item, tuple)
+        is_it = item in (each,) if is_constant else arithmetic.compare(t, "==", item, each)
+        found = arithmetic.binary(t, "|", found, is_it)
     return found
 
 
@@ -176,6 +178,8 @@ def comparison(t: Context, node: ast.Compare, left: Any = None, first: int = 0) 
         result = is_identical(t, left, right)
     elif isinstance(operator, (ast.In, ast.NotIn)):
         result = is_among(t, left, right)
+    elif is_static((left, right)) and not isinstance(left, tuple):  # An object's own may give anything.
+        result = arithmetic.by_cpython(t, integers.COMPARISONS[sign_of(t, operator)], left, right)
     else:
         result = arithmetic.compare(t, sign_of(t, operator), left, right)
         result = numpy_numbers.marked(
@@ -184,7 +188,7 @@ def comparison(t: Context, node: ast.Compare, left: Any = None, first: int = 0) 
     result = arithmetic.negation(t, result) if isinstance(operator, (ast.IsNot, ast.NotIn)) else result
     if first + 1 == len(node.ops):
         return result
-    false = numpy_numbers.marked(t, False, numpy_of(result))
+    false = result if is_static(result) else numpy_numbers.marked(t, False, numpy_of(result))
     return paths.branch(
         t, arithmetic.truth(t, result), lambda: comparison(t, node, right, first + 1), lambda: false
     )
