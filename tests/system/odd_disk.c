@@ -24,7 +24,13 @@
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 
-static int is(const char* mode) { return strcmp(getenv("ODD_DISK"), mode) == 0; }
+// The reader of HDF5 wipes its environment, and its disk is as odd as before.
+static char kept_mode[32];
+__attribute__((constructor)) static void keep_mode(void) {
+  snprintf(kept_mode, sizeof kept_mode, "%s", getenv("ODD_DISK"));
+}
+
+static int is(const char* mode) { return strcmp(*kept_mode ? kept_mode : getenv("ODD_DISK"), mode) == 0; }
 static int fail(int error) { return errno = error, -1; }
 
 static long shared_magic(void) {
