@@ -8,4 +8,6 @@ Found by an independent test of upgrades.
 
 **Fix.** A run whose plug-in is another release's waits, and its status names `halo migrate`. Any other run waits too if it has saved a step after its first.
 
+`halo resume --steps` gave such a run its new model first, and its new last step second. In between the run could begin an epoch, and was then rolled back once more. The tests met that once in a full run, with 0.4.0's cluster. The last step now comes first.
+
 **Test.** `test_a_run_whose_nodes_were_shut_down_in_order_waits_for_its_model`, `UnloadableModel.ARunThatHasSteppedWaitsThoughItEndedInOrder`, and the case `operator/upgrade_without_stop_fails_the_run`.

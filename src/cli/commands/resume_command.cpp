@@ -234,8 +234,10 @@ void resume_on_cluster(const ResumeOptions& options) {
   batch::heed_archives_of_job(options.cluster, connection);
   batch::require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
-  if (std::optional<Amendment> renewed = settle_model(place, before, options, printer))
-    replace_model(connection, before.run(), std::move(*renewed));
+  const std::optional<Amendment> renewed = settle_model(place, before, options, printer);
+  // An active run waits only for its new model, and would at once step towards its old last step.
+  const bool is_waiting = before.phase() == RUN_ACTIVE;
+  if (renewed && !is_waiting) replace_model(connection, before.run(), *renewed);
   if (!steps_on(before, options)) have_copies_read(place, printer);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
   RunStatus run;
@@ -243,6 +245,7 @@ void resume_on_cluster(const ResumeOptions& options) {
     run = connection.ask<RunStatus>(
         [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
   });
+  if (renewed && is_waiting) replace_model(connection, before.run(), *renewed);
   tell_what_resumes(before, run.definition().steps(), fmt::format("Run {}", run.run()), printer);
   if (!goes_on(before, run.definition().steps())) tell_what_could_resume(connection, printer);
   printer.submitted(run);
