@@ -224,7 +224,8 @@ def test_an_upgrade_may_be_killed_at_any_write(release: str, tmp_path: Path) -> 
             halo("migrate", work, "cortex")
             assert lasting_files(work) == lasting_files(clean)
             shutil.rmtree(work)
-            if "SIGKILL" not in (stored / "trace").read_text():
+            # The last line is the command's own. It ends its compilers' group with SIGKILL in any case.
+            if (stored / "trace").read_text().endswith("+++ exited with 0 +++\n"):
                 break
         assert call > 2
         shutil.rmtree(clean)
