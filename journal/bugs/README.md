@@ -711,6 +711,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [requeued-job-is-refused-after-upgrade.md](requeued-job-is-refused-after-upgrade.md) | A job that was requeued across an upgrade was refused |
 | [chain-credits-the-wrong-release.md](chain-credits-the-wrong-release.md) | A chain of jobs credited its steps to the wrong release |
 | [reader-of-hdf5-sees-the-environment.md](reader-of-hdf5-sees-the-environment.md) | The reader of HDF5 saw the environment |
+| [python-chain-is-refused-after-upgrade.md](python-chain-is-refused-after-upgrade.md) | A chain of jobs of a model in Python was refused after an upgrade |
 | [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |
 | [heir-with-other-bits-steps-on.md](heir-with-other-bits-steps-on.md) | An heir that was known to compute other bits got a region |
 | [scale-of-speeds-drifts.md](scale-of-speeds-drifts.md) | A replacement got many times its share |

@@ -6,7 +6,10 @@ Found by comparing generated assignments under g++ and clang++, and [left open](
 
 **Cause.** g++ makes two assignments of the first, one in each arm, before its plug-in sees them. In the second it elides the call of `operator=` that the plug-in orders, since libraries lacked the models' `-fno-elide-constructors`.
 
-**Fix.** Libraries get that flag. For g++, the `?:` is passed through a function that returns its argument, if something before its `?` may have an effect.
+**Fix.** Libraries get that flag. For g++, the `?:` is passed through a function that returns its argument, unless it is between bit-fields and its condition shows no effect.
+
+An independent test of the first form found three faults. It looked for calls in the condition, and so missed a class's `operator bool`. It wrapped a `?:` that was only an index of a bit-field, which then did not compile.
+And g++ 12 applies `.*` to a copy of what is chosen, so `(c ? a : b).*field = x` stored nothing. The same function mends that.
 
 | Option | Verdict |
 | --- | --- |

@@ -8,7 +8,7 @@ An independent test of the cache found the first. The others were listed as havi
 | `rcpss`, given as `.byte`, passed the check of instructions | That check reads names | Data among the instructions of an `asm` is refused, and so are macros. Data in other sections stays, since Boost has some for gdb |
 | A rule that read `errno` differed from the reference | The fast build sets none, and the value is the thread's | It is refused in files that name halo. A header library may use it round `strtod` |
 | Rules changed memory that `setup` had mapped with `MAP_FIXED` | It is not in the heap that is made read-only | Such a model is refused |
-| A wrapper of the compiler was edited to add an option to some calls, and the old build came back | The key had only what the wrapper does for `-###` | It has the checksum of each file that the command names |
+| A wrapper of the compiler was edited to add an option to some calls, and the old build came back | The key had only what the wrapper does for `-###` | It has the checksum of each file that the command names. An independent test of that added the libraries of `-l` and `-L` |
 
 We chose not to put an embedded file in the key. It would still be missing from the run's stored sources, so the next release would build another model.
 The `asm` is read from the tokens and not from the assembly, since clang++ has expanded `.incbin` by then.

@@ -15,6 +15,8 @@ An ending follows from the conditions' steps, and needs no trial either.
 
 **Also found by reading.** A run from step 0 of another had the same hole for the parameters of `populate`. A comparison of first states that crashed counted as "the same".
 
+**Found by an independent test of the fix.** With a longer lag, a condition can be due after the branch by a value from before it, which the state has not kept. halo asks if such a value satisfies any comparison of an unmet condition.
+
 **Test.** `test_unaided_proofs.py`, and the cases `operator/branch_ignores_new_threshold`, `branch_misses_earlier_ending` and `branch_of_import_ignores_first_concentration`.
 
 **Cost.** Some harmless branches are asked: a new first concentration after an import whose file had all the grids, and a changed condition where the origin lacks its early observables.

@@ -18,6 +18,8 @@ A command fails at once when all the nodes in its cluster file have answered as 
 | Know a loaded model by its checksum, and not by its run | Not needed: a model is replaced only if it is another release's, and no node can have loaded that |
 | **Derive both from the version** | Chosen. What can still be forgotten is the version, and a test holds that against the last release's bundle |
 
+An independent test of the fix found that `halo resume` stamped a folder before it refused too few `--steps`, which locked the run's own release out. It now refuses first.
+
 **Not mended.** 0.3.0 and 0.4.0 still accept each other, and 0.3.0 a folder of 0.4.0. They are released.
 
 **Test.** `test_other_releases.py`, `Owners.ARequestThatNamesNoUserDeletesNobodysRun`, and with the real releases the cases `operator/old_client_deletes_runs_of_others`, `new_client_resumes_with_old_plugin` and `earlier_release_goes_on_with_new_folder`.

@@ -34,8 +34,10 @@ std::vector<uint64_t> met_before(const World& world, uint64_t step, std::span<co
   return met_in;
 }
 
-/// The same, according to what the origin has observed. Nothing if some of that is not at hand.
-std::optional<std::vector<uint64_t>> met_by_ledger(const World& world, SavedRun& origin, uint64_t step) try {
+/// The global values that `world` has at `step`, by what the origin has observed. Nothing if some of that is
+/// not at hand.
+std::optional<std::vector<GlobalValue>> globals_by_ledger(const World& world, SavedRun& origin,
+                                                          uint64_t step) try {
   constexpr size_t most_bytes = size_t{256} << 20;
   const auto& observed = origin.model()->world.observables;
   for (const detail::ReadingSpec& reading : world.readings) {
@@ -54,7 +56,7 @@ std::optional<std::vector<uint64_t>> met_by_ledger(const World& world, SavedRun&
     ++state;
   }
   if (state != step) return std::nullopt;
-  return met_before(world, step, feedback.values());
+  return feedback.values();
 } catch (const std::runtime_error&) {
   return std::nullopt;
 } catch (const std::length_error&) {
@@ -65,18 +67,45 @@ std::string words_for_meeting(uint64_t step) {
   return step == Trigger::never ? "not yet met" : fmt::format("met when self.step() is {}", step);
 }
 
+/// A longer lag reads values that the origin's state has not kept. `whole` has them.
+void refuse_lost_readings(const Arm& own, const std::vector<GlobalValue>& whole, uint64_t step) {
+  const World& world = own.model->world;
+  const std::vector<uint64_t> met_in = met_before(world, step, whole);
+  for (const GlobalValue& value : whole) {
+    const auto is_same = [&](const GlobalValue& kept) {
+      return kept.type == value.type && kept.index == value.index && kept.step == value.step;
+    };
+    const auto would_hold = [&](const Condition::Comparison& term) {
+      const detail::ReadingSpec& reading = world.readings[term.reading.index];
+      return reading.observable == value.index && value.step + reading.lag >= step &&
+             term.holds_for(value.value);
+    };
+    if (std::ranges::any_of(own.globals, is_same)) continue;
+    for (size_t index = 0; index < met_in.size(); ++index) {
+      if (met_in[index] != Trigger::never ||
+          std::ranges::none_of(world.conditions[index].comparisons, would_hold))
+        continue;
+      ask_about_past(fmt::format("a condition of world.when has changed, and may be met by {}, which the "
+                                 "origin's state has not kept",
+                                 name_of(world, value)),
+                     step);
+    }
+  }
+}
+
 void refuse_other_meetings(const Arm& own, SavedRun& origin, uint64_t step) {
   const World& world = own.model->world;
-  const std::optional<std::vector<uint64_t>> ours = met_by_ledger(world, origin, step);
-  if (!ours) {
+  const std::optional<std::vector<GlobalValue>> whole = globals_by_ledger(world, origin, step);
+  if (!whole) {
     ask_about_past(
         "a condition of world.when has changed, and halo cannot rule out that it would have been met in "
         "another step: the origin lacks some of the earlier observables",
         step);
   }
-  const std::vector<uint64_t> theirs = met_before(world, step, own.globals);
-  const auto [our, their] = std::ranges::mismatch(*ours, theirs);
-  if (our == ours->end()) return;
+  const std::vector<uint64_t> ours = met_before(world, step, *whole),
+                              theirs = met_before(world, step, own.globals);
+  const auto [our, their] = std::ranges::mismatch(ours, theirs);
+  if (our == ours.end()) return refuse_lost_readings(own, *whole, step);
   ask_about_past(
       fmt::format("a condition of world.when has changed. By what the origin has observed, it is {}, "
                   "but this branch would keep its origin's past, in which it is {}",

@@ -1,6 +1,7 @@
 #include "model/assigned_choices.hpp"
 
 #include <map>
+#include <set>
 
 #include "model/own_code.hpp"
 
@@ -17,23 +18,49 @@ bool groups_an_expression(const OwnCode& code, size_t bracket) {
                               : code[before] != ">";
 }
 
+/// Or followed by `.*`, which g++ 12 applies to a copy of what is chosen.
 bool is_assigned_to(const OwnCode& code, size_t bracket) {
   size_t at = code.after(bracket);
-  while (code[at] == "[") at = code.after(at);
+  while (code[at] == "[" || (code[at] == ")" && groups_an_expression(code, code.token(at).parent)))
+    at = code.after(at);
+  if (code[at] == ".") return code[at + 1] == "*";
   if (code[at] == ">") return code[at + 1] == ">=";
   if (code.is_any(at, {"+", "-", "*", "/", "%", "&", "|", "^", "<<"})) ++at;
   return code[at] == "=" && !code.is_any(at + 1, {"delete", "default"});
 }
 
-bool may_choose_with_effects(const OwnCode& code, size_t bracket) {
-  bool may_have_effects = false;
-  for (size_t at = bracket + 1; at < code.token(bracket).last; ++at) {
-    if (code[at] == "?" && may_have_effects) return true;
+/// The operator of a class may have effects that do not show.
+bool shows_effects(const OwnCode& code, size_t first, size_t end) {
+  for (size_t at = first; at < end; ++at) {
     const bool is_doubled = code.is_any(at, {"+", "-", ">"}) && code[at + 1] == code[at];
-    may_have_effects |= is_doubled || code.is_any(at, {"=", "<<", "{"}) ||
-                        (code[at] == "(" && !groups_an_expression(code, at));
+    if (is_doubled || code.is_any(at, {"=", "<<", "{"}) ||
+        (code[at] == "(" && !groups_an_expression(code, at)))
+      return true;
   }
   return false;
+}
+
+/// No reference can be bound to a bit-field, or to a member of a packed struct.
+bool may_name_unbindable_member(const OwnCode& code, size_t first, size_t end) {
+  std::set<std::string_view> names;
+  for (size_t at = first; at < end; ++at) {
+    if (code.is_word(at)) names.insert(code[at]);
+  }
+  for (size_t at = 1; at < code.size(); ++at) {
+    const bool is_declared = code.is_word(at - 1) || code[at - 1] == ",";
+    if (code.is_any(at, {"packed", "__packed__"}) ||
+        (is_declared && names.contains(code[at]) && code[at + 1] == ":"))
+      return true;
+  }
+  return false;
+}
+
+bool needs_ordering(const OwnCode& code, size_t bracket) {
+  if (code[bracket] != "(" || !is_assigned_to(code, bracket) || !groups_an_expression(code, bracket))
+    return false;
+  const size_t question = code.find(bracket + 1, {"?"});
+  return code[question] == "?" && (shows_effects(code, bracket + 1, question) ||
+                                   !may_name_unbindable_member(code, question, code.token(bracket).last));
 }
 
 }  // namespace
@@ -42,9 +69,7 @@ std::string with_ordered_choices(std::string_view text) {
   const OwnCode code(text, is_users_library);
   std::map<size_t, std::string_view> insertions;
   for (size_t at = 1; at < code.size(); ++at) {
-    if (code[at] != "(" || !is_assigned_to(code, at) || !groups_an_expression(code, at) ||
-        !may_choose_with_effects(code, at))
-      continue;
+    if (!needs_ordering(code, at)) continue;
     insertions[code.token(at).begin] = "(::halo_chosen(";
     insertions[code.token(code.token(at).last).end] = "))";
   }

@@ -9,7 +9,8 @@
 namespace halo {
 
 /// Preprocessed text in whose user's part each such left side is passed through `halo_chosen`, of
-/// halo/detail/read_code.hpp. A choice between bit-fields then no longer compiles.
+/// halo/detail/read_code.hpp. A choice between bit-fields then no longer compiles, so it is left as it is
+/// unless its condition shows effects.
 std::string with_ordered_choices(std::string_view text);
 
 }  // namespace halo

@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/tokenizer.hpp>
 #include <cstdlib>
 #include <deque>
 #include <future>
+#include <set>
 #include <sstream>
 #include <string>
 
@@ -53,21 +55,30 @@ constexpr std::string_view fewer_headers =
 constexpr std::string_view line_tables = "-g1 -gz";
 
 /// Of the files that a command names, such as a script that adds an option only to some calls, or a library.
-std::string checksums_of_files_in(std::string command) {
-  std::erase_if(command, [](char letter) { return letter == '\'' || letter == '"'; });
+std::string checksums_of_files_in(const std::string& command) {
+  using Separator = boost::escaped_list_separator<char>;
+  const boost::tokenizer<Separator> tokens(command, Separator("", " ,", "'\""));
   const char* const path = std::getenv("PATH");
-  std::string checksums;
-  std::istringstream words(command);
-  for (std::string word; words >> word;) {
-    std::istringstream folders(fmt::format(".:{}", path != nullptr ? path : ""));
-    for (std::string folder; std::getline(folders, folder, ':');) {
-      const fs::path file = fs::path(folder) / word;
-      std::error_code unreadable;
-      if (!fs::is_regular_file(file, unreadable) || access(file.c_str(), R_OK) != 0) continue;
-      checksums += fmt::format("{:016x}", checksum(read_file(file)));
-      if (folder != "." || word.find('/') != std::string::npos) break;
+  std::vector<std::string> folders, names;
+  std::istringstream of_programs(fmt::format(".:{}", path != nullptr ? path : ""));
+  for (std::string folder; std::getline(of_programs, folder, ':');) folders.push_back(folder);
+  for (const std::string& word : tokens) {
+    if (word.starts_with("-L")) folders.push_back(word.substr(2));
+    names.push_back(word.starts_with("-l:")  ? word.substr(3)
+                    : word.starts_with("-l") ? fmt::format("lib{}.a", word.substr(2))
+                                             : word);
+    if (std::error_code unknown; fs::is_directory(word, unknown)) folders.push_back(word);  // as after -L
+  }
+  std::set<fs::path> files;
+  for (const std::string& name : names) {
+    for (const std::string& folder : folders) {
+      std::error_code missing;
+      const fs::path file = fs::canonical(fs::path(folder) / name, missing);
+      if (fs::is_regular_file(file, missing) && access(file.c_str(), R_OK) == 0) files.insert(file);
     }
   }
+  std::string checksums;
+  for (const fs::path& file : files) checksums += fmt::format("{:016x}", checksum(read_file(file)));
   return checksums;
 }
 

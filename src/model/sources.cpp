@@ -184,6 +184,22 @@ std::vector<stored::File> users_files(const stored::Source& source) {
   return files;
 }
 
+/// Whether 0.4.0, whose translations have no `meaning`, made `then` of just the Python that `now` is made of.
+bool is_translated_anew(const stored::Source& then, const stored::Source& now) {
+  const auto input_of = [](const stored::Source& source) {
+    std::set<uint64_t> checksums;
+    for (const stored::File& file : source.files()) {
+      if (is_input_of_translation(file)) checksums.insert(file.checksum());
+    }
+    return checksums;
+  };
+  const auto class_of = [](const stored::Source& source) {
+    return fs::path(source.files(0).path()).filename();
+  };
+  return !input_of(then).empty() && input_of(then) == input_of(now) && class_of(then) == class_of(now) &&
+         !then.files(0).has_meaning() && now.files(0).has_meaning();
+}
+
 /// Whether the preprocessed text and the recorded flags tell all. Another command may link other code in.
 bool only_compiles(const std::string& command) {
   static const std::regex compiler(R"(\S*(g|c|clang)\+\+[-.0-9]*)"), option(R"(-([DUIfOg]|std=|W(?!l,))\S*)");
@@ -337,15 +353,19 @@ std::vector<std::string> differences_between(const stored::Source& then, const s
     return std::ranges::none_of(source.files(),
                                 [&](const stored::File& own) { return is_same_code(own, file); });
   };
-  for (const stored::File& file : users_files(now)) {
+  const bool has_same_python = is_translated_anew(then, now);
+  const auto files_of = [&](const stored::Source& source) {
+    return has_same_python ? std::vector<stored::File>() : users_files(source);
+  };
+  for (const stored::File& file : files_of(now)) {
     if (lacks(then, file)) differences.push_back(name_of(file) + " differs");
   }
-  for (const stored::File& file : users_files(then)) {
+  for (const stored::File& file : files_of(then)) {
     if (differences.empty() && lacks(now, file)) differences.push_back(name_of(file) + " is no longer read");
   }
   if (then.units().empty() || now.units().empty()) return differences;  // Nothing more was recorded.
 
-  if (differences.empty() && !std::ranges::equal(users_files(then), users_files(now), is_same_code))
+  if (differences.empty() && !std::ranges::equal(files_of(then), files_of(now), is_same_code))
     differences.emplace_back("its files are read in another order");
   const std::vector<std::string> before = options_of(then), after = options_of(now);
   for (const std::string& option : after) {

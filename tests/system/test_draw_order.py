@@ -74,6 +74,10 @@ OPEN = {
     "[&] { int a = 0, b = 0; if (a == 0) (n() > 0 ? a : b) -= n.count + 1; return a; }()": -1,
     "[&] { std::vector<bool> v(2); (n() > 0 ? v[0] : v[1]) = n.count == 0; return bool(v[0]); }()": 1,
     "(std::get<0>(n() > 0 ? std::tie(table[0]) : std::tie(table[1])) = n.count, table[0])": 0,
+    "[&] { Coin coin; int a = 0, b = 0; (coin ? a : b) = coin.tosses + 5; return a; }()": 5,
+    "(((n() > 0 ? table : table + 1)[1]) = n.count + 1, table[1])": 1,
+    "[&] { Number a{}, b{}; (n.count < 1 ? a : b).*(&Number::value) = 5; return a.value; }()": 5,
+    "[&] { Flags f[2]{}; (f[n() < 0 ? 0 : 1].seen) = 1; return f[1].seen; }()": 1,
     "-n() + 10 * Pair(0, n()).value": 19,
     "-Heir(n).value + 100 * n()": 288,
     "[&] { const Waiting<double> waiting{n}; return waiting.value; }()": 19,
@@ -111,6 +115,8 @@ HEAD = """#include <coroutine>
       int with(int a, int b) const { return digits(value, a, b); }
       int value;
     };
+    struct Coin { int tosses = 0; explicit operator bool() { return ++tosses % 2 != 0; } };
+    struct Flags { unsigned seen : 1, dead : 1; };
     struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
     struct Holder { Counter& n; int value = digits(0, n(), n()); };
     template <class T> struct Waiting { Counter& n; T value = -n() + 10 * n(); };
@@ -168,6 +174,8 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
         for kind in ("Counter", "auto")
     }
     forms = OPEN | declared | yielded | {"global": 12}
+    if compiler == "g++":  # clang++ 14 cannot choose between bit-fields at all
+        forms["[&] { Flags f{}; (n.count > 0 ? f.seen : f.dead) = 1; return f.dead; }()"] = 1
     source = write_model(
         tmp_path,
         head=HEAD,

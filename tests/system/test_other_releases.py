@@ -29,10 +29,12 @@ def test_an_earlier_release_refuses_what_this_one_has_made_or_gone_on_with(earli
     halo("archive", made, "--out", archive)
     halo(*words, taken_over, program=earlier)
     halo("verify", taken_over)
-    halo("verify", taken_over, program=earlier)  # Reading has not stamped it.
-    halo("resume", taken_over, "--steps=2", "--threads=1")
+    halo("resume", taken_over, "--steps=2", "--threads=1", program=earlier)  # Reading has not stamped it.
+    assert "already at step 2" in halo("resume", taken_over, "--steps=1", code=2).errors
+    halo("verify", taken_over, program=earlier)  # Nor has the refusal.
+    halo("resume", taken_over, "--steps=3", "--threads=1")
     for words in (["resume", made], ["resume", taken_over], ["reference", "--from", archive]):
-        assert f"written by halo {VERSION}" in halo(*words, "--steps=3", program=earlier, code=2).errors
+        assert f"written by halo {VERSION}" in halo(*words, "--steps=4", program=earlier, code=2).errors
 
 
 def test_a_cluster_and_a_client_of_two_releases_say_so_at_once(earlier, make_cluster):  # noqa: F811

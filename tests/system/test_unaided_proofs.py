@@ -7,7 +7,16 @@ import pytest
 from harness import Scenario, halo, reference, run
 from small_model import write_model
 
-NAMES = {"threshold": 3, "follow_up": 100, "way": 0, "level": 0, "cells": 20, "late": 0, "voxels": 2}
+NAMES = {
+    "threshold": 3,
+    "follow_up": 100,
+    "way": 0,
+    "level": 0,
+    "cells": 20,
+    "late": 0,
+    "voxels": 2,
+    "lag": 1,
+}
 
 
 def model(folder, rule):
@@ -23,7 +32,7 @@ def model(folder, rule):
         setup="""oldest = world.max("oldest");
             bath = world.grid({.name = "bath", .voxels = voxels,
                                .initial = [this](halo::Vec3) { return 1.0 * level; }});
-            therapy = world.when(world.reading(oldest, 1) > threshold);
+            therapy = world.when(world.reading(oldest, lag) > threshold);
             world.end_run(therapy.after(follow_up));
             if (way == 1) world.add_agents(therapy, {{}, world.size}, [](halo::Plot& plot) {
               for (auto n = plot.share(1); n > 0; --n) plot.add(Cell{}, plot.random_position()); });""",
@@ -69,6 +78,12 @@ def test_another_threshold_is_asked_about_if_it_moves_a_past_condition(giver, ba
     )
     check_arm(source, base, run_dir, "threshold=9", "--from-step=3")
     assert "--from-here" in branch(run_dir, "--set=threshold=1", "--from-step=3", code=2).errors
+
+
+def test_so_is_a_longer_lag_if_a_reading_that_is_gone_meets_the_condition(by_setup, run_dir):
+    run(Scenario(by_setup, 8, "way=1 threshold=20"), run_dir)
+    assert "has not kept" in branch(run_dir, "--set=lag=5", "--set=threshold=5", code=2).errors
+    check_arm(by_setup, "way=1 threshold=20", run_dir, "lag=5")
 
 
 def test_so_it_is_where_the_past_is_too_large_to_compute(by_setup, run_dir):

@@ -10,6 +10,7 @@
 #include "cli/options/model_flags.hpp"
 #include "cluster/model_cache.hpp"
 #include "cluster/owners.hpp"
+#include "cluster/upgrades.hpp"
 #include "host/data_folder.hpp"
 #include "host/private_files.hpp"
 #include "keeper/real_etcd.hpp"
@@ -176,6 +177,10 @@ void resume_here(const ResumeOptions& options) {
   EventPrinter printer(options.json);
   const RunStatus before = folder.status_at_rest();
   refuse_repeating_ids(before, options);
+  // The coordinator would refuse this too, but only once the folder is closed to the run's own release.
+  if (awaits_upgrade(before.definition()) && options.steps != 0 && options.steps < before.saved_step())
+    throw BadInput(fmt::format("the run is already at step {}: give a total of at least that many steps",
+                               before.saved_step()));
   const auto write_model = [&](const Submission& renewed) {
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
   };
