@@ -31,6 +31,32 @@ The headers did not shrink. The searches for poles, balances and traces keep pro
 `tests/system/textbook_answers.py` judges eleven families by closed forms and SciPy's Radau: logistic growth, binding, Michaelis and Menten, a Hill term, a spring, a dose, a store on its bound, a repressilator, an enzyme, the Brusselator and a cascade.
 One call in five is stiff, by up to 10^5. The tests keep a seeded sample.
 
+We ran 10 million calls against the closed forms and 50,000 against Radau: the same 2.5 million and 12,500 equations as a formula, as any C++, with `smooth` bounds and from Python. None failed.
+That was before the mends of what [the next independent test](bugs/integrate-fails-on-what-a-bound-holds-back.md) found. The error is that of the whole call, in tolerances of one sub-step.
+
+| Worst error | A formula | The other forms |
+| --- | --- | --- |
+| Logistic growth, binding, Michaelis and Menten, a Hill term | 2.5 | 3.0 |
+| An enzyme, the Brusselator, a cascade | 2.0 | 2.0 |
+| A store on its bound | 4.5 | 4.5 |
+| A spring of up to 16 turns | 13 | 13 |
+| A repressilator | 22 | 22 |
+| A dose with three kinks | 4.0 | 133 once, and otherwise up to 27 |
+
+## What it cost
+
+Three genes from random levels, for 20 calls of 1 each, in a program of its own on one core of a quiet AMD EPYC. The versions ran in turn, three times.
+
+| | 0.4.0: calls | µs | Now: calls | µs |
+| --- | --- | --- | --- | --- |
+| A formula | 19 | 0.47, 0.46, 0.47 | 21 | 0.54, 0.46, 0.54 |
+| `smooth` bounds, with sub-steps of up to a third | 18 | 0.46, 0.46, 0.46 | 24 | 0.63, 0.61, 0.61 |
+| Any C++ | 151 | 7.9, 7.2, 7.3 | 169 | 10.8, 10.0, 8.4 |
+| Any C++, with one gene 10,000 times as fast | 976 | 52, 50, 52 | 252 | 21, 20, 19 |
+
+`smooth` bounds have since gone to a quarter, which is 29 calls at least. On lanes, a run of 200,000 calls hid any difference in the noise of its start.
+We did not time 0.3.0 again. Its only form, any C++, [took 1.26 times as long as 0.4.0's](cheap-equations.md), which would put it about level with today's.
+
 ## What is left
 
 - **A notch with level sides, in rates that are no formula.** Outside the notch such rates are the same doubles as rates without it. Any solver that asks at fewer places than the way has widths of the notch can miss it, and then must give both the same answer.

@@ -502,6 +502,10 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [integrate-gives-up-in-a-level-notch.md](integrate-gives-up-in-a-level-notch.md) | `integrate` gave up in a notch with level sides |
 | [integrate-passes-a-notch-that-shows.md](integrate-passes-a-notch-that-shows.md) | `integrate` passed notches and dips that its samples showed |
 | [integrate-takes-rounding-for-a-stop.md](integrate-takes-rounding-for-a-stop.md) | `integrate` took rounding at a faint balance for a stop |
+| [integrate-fails-on-what-a-bound-holds-back.md](integrate-fails-on-what-a-bound-holds-back.md) | `integrate` failed on rates that a bound holds back |
+| [integrate-fails-on-a-logarithmic-mean.md](integrate-fails-on-a-logarithmic-mean.md) | A formula with a logarithmic mean failed |
+| [integrate-stops-at-goldmans-hole.md](integrate-stops-at-goldmans-hole.md) | A formula could not cross Goldman's hole unless it was at 0 |
+| [integrate-fails-at-a-hole-on-a-bound.md](integrate-fails-at-a-hole-on-a-bound.md) | `integrate` failed once a signal was used up on a bound that Python cannot divide by |
 | [integrate-sticks-at-a-pole.md](integrate-sticks-at-a-pole.md) | `integrate` stuck beside a pole |
 | [interrupt-misses-runs-of-threads.md](interrupt-misses-runs-of-threads.md) | Interrupt misses runs of threads |
 | [interrupted-split-blocks-repeat.md](interrupted-split-blocks-repeat.md) | Interrupted split blocks repeat |

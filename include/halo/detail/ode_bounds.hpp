@@ -14,6 +14,7 @@
 #include <string>
 #include <utility>
 
+#include "halo/detail/ode_holes.hpp"
 #include "halo/detail/ode_ranges.hpp"
 #include "halo/detail/ode_settings.hpp"
 
@@ -100,9 +101,11 @@ class BoundedRates {
     return std::max(axes_[i].least - place, place - axes_[i].most);
   }
 
-  /// Whether a variable at that place is on a bound, and its rate leads outwards.
+  /// Whether a variable at that place is on a bound, or stopped short of a hole there, and its rate leads
+  /// outwards.
   bool presses(size_t i, double place, double rate) const {
-    return (place <= axes_[i].least && rate < 0) || (place >= axes_[i].most && rate > 0);
+    const bool is_at_least = place <= axes_[i].least || (is_from_bound(i) && place == next_to_hole);
+    return (is_at_least && rate < 0) || (place >= axes_[i].most && rate > 0);
   }
   bool has_room(size_t i) const { return axes_[i].least < axes_[i].most; }
 
@@ -181,10 +184,14 @@ class BoundedRates {
                       bounds_[i].upper);
   }
 
-  /// Beyond a bound the rates are as on it. One that leads outwards is not cut, so that its error is seen.
+  /// Beyond a bound the rates are as on it. One that leads outwards is not cut, so that its error is seen,
+  /// unless it is infinite.
   [[gnu::noinline]] State rates_near_bounds(const State& places) const {
     State rates = rates_between_doubles(places);
-    for (size_t i = 0; i < count; ++i) rates[i] *= axes_[i].per_unit;
+    for (size_t i = 0; i < count; ++i) {
+      rates[i] *= axes_[i].per_unit;
+      if (std::isinf(rates[i]) && presses(i, places[i], rates[i])) rates[i] = 0;
+    }
     return rates;
   }
 

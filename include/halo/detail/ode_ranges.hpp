@@ -130,7 +130,15 @@ class RangesOnWay {
       const auto is_clear_for = [&](const State& others, double limit) {
         const Interval<double> speeds =
             way(own) * rates_.between(with(others, own, from), with(others, own, to))[own];
-        return speeds.low >= std::min(limit / 2, 2 * limit);  // ranges are too wide, so this leaves room
+        const double least = std::min(limit / 2, 2 * limit);  // ranges are too wide, so this leaves room
+        if (speeds.low >= least) return true;
+        // So near to a division by 0, the values may be only rounding error. Samples find a true pole.
+        if (std::isinf(speeds.low))
+          return std::abs(to - from) < std::max(0x1p-44 * std::abs(to), 0x1p-13 * small_[own]);
+        if (!speeds.is_smooth) return false;
+        const auto [low, high] = std::minmax(
+            {speed(others, own, from), speed(others, own, std::midpoint(from, to)), speed(others, own, to)});
+        return low - (high - low) >= least;
       };
       return std::max(std::abs(from), std::abs(to)) <= small_[own] || is_clear_for(end_, limits[1]) ||
              is_clear_for(start_, limits[0]);

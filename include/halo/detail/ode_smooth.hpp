@@ -69,8 +69,9 @@ class SmoothSteps {
         y_(start),
         slope_(rates_after({})) {}
 
-  /// Only a formula can show that there is no pulse. Other rates are sampled in every tenth of the duration.
-  static constexpr double longest_share = std::is_same_v<Judge, UsersWord> ? 0.3334 : 1;
+  /// Only a formula can show that there is no pulse. Other rates are sampled well inside any that lasts a
+  /// tenth of the duration.
+  static constexpr double longest_share = std::is_same_v<Judge, UsersWord> ? 0.2501 : 1;
 
   static Real first_length(const Real& longest) { return longest; }
 

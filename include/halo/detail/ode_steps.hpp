@@ -44,7 +44,7 @@ class OdeSteps {
   /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
   [[gnu::noinline]] void fit_tolerances(double h, bool seems_stuck) {
     absolute_.fill(tolerance_.absolute);
-    rests_ = {};
+    rests_ = {}, length_ = h;
     for (size_t i = 0; i < count; ++i) {
       if (follows_traces_ && seems_stuck && std::abs(y_[i]) <= tolerance_.absolute) {
         const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
@@ -205,7 +205,6 @@ class OdeSteps {
   void doubt_smoothness() { is_rough_ = true; }
   /// After that, no Jacobian does.
   bool has_overshot() const { return has_overshot_; }
-  /// Whether explicit sub-steps are kept short by their stability, and not by their error.
   bool is_stiff() const { return stiff_trials_ >= enough_stiff_trials; }
 
   void accept(const Trial& trial) {
@@ -274,10 +273,11 @@ class OdeSteps {
 
   static State each(const auto& value_of) { return state_of<count>(value_of); }
   double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
+  /// A held variable's error matters only in that its rate may turn, so a steady one needs few digits.
   double tolerated_over(size_t i, double change) const {
-    return tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change)));
+    const double lead = is_held_[i] ? std::abs(change) - 4 * std::abs(length_ * slope_[i] - change) : 0;
+    return std::max(tolerated(i, std::max(std::abs(y_[i]), std::abs(y_[i] + change))), 0x1p-10 * lead);
   }
-
   double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
   double hole_for(size_t i) const { return y_[i] == 0 ? 0 : tolerance_.absolute + 0x1p-30 * std::abs(y_[i]); }
 
@@ -492,7 +492,7 @@ class OdeSteps {
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
   bool follows_traces_, has_found_ratio_ = false;
   int stiff_trials_ = 0;
-  double duration_;
+  double duration_, length_ = 0;
   Rates& rates_;
   Tolerance tolerance_;
 };

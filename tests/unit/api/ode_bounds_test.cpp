@@ -213,6 +213,24 @@ TEST_P(IntegrateWithin, ARateNeedsNoValueBeyondABound) {
   }
 }
 
+TEST_P(IntegrateWithin, WhatABoundHoldsBackMayBeInfiniteOrSwingFast) {
+  std::array state{0.5, 0.0};
+  const std::array bounds{between(0, INFINITY), free()};
+  advance(
+      state, 2,
+      [](const auto& y) {
+        return std::array{0.1 * std::log(y[0]) - 1, 0.0};
+      },
+      bounds);
+  EXPECT_EQ(state[0], 0);
+  advance(state, 8,
+          [](const auto& y) {
+            return std::array{std::sin(30 * y[1]) / 2 - 1, 1.0};
+          },
+          bounds, {1e-8, 1e-12});
+  EXPECT_EQ(state[0], 0);
+}
+
 TEST_P(IntegrateWithin, AVariableThatCannotMoveKeepsItsBits) {
   const std::array start{0.1, 0.9, 3.0, 1e-300, 0.3, 0.0};
   std::array state = start;
@@ -452,7 +470,7 @@ TEST_P(IntegrateWithin, ASmoothDoseCountsIfItLastsOverATenthOfTheDuration) {
   });
 }
 
-TEST(IntegrateWithBounds, SmoothEquationsTakeOnlyThreeSubSteps) {
+TEST(IntegrateWithBounds, SmoothEquationsTakeOnlyFourSubSteps) {
   const auto calls_with = [](Bounds bounds) {
     int calls = 0;
     std::array state{1.0};
@@ -461,7 +479,7 @@ TEST(IntegrateWithBounds, SmoothEquationsTakeOnlyThreeSubSteps) {
     EXPECT_NEAR(state[0], std::exp(-0.1), 1e-9);
     return calls;
   };
-  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 1 + 3 * 7);
+  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 1 + 4 * 7);
   EXPECT_GE(calls_with({.lower = 0}), 140);
 }
 

@@ -294,6 +294,21 @@ TEST(IntegrateAFormula, ANotchThatStopsNothingMayBeOnlySomeDoublesWide) {
   });
 }
 
+TEST(IntegrateAFormula, GoldmansHoleIsCrossedWhereverItLies) {
+  for_drawn_powers(100, [](auto power) {
+    const double hole = -power(-1, 2), first = power(-1, 0.5), leak = power(-1, 1);
+    const auto after = [&](double at) {
+      return solved({at + first, 0}, 5,
+                    [&](const auto& y, auto& change) {
+                      const auto x = (y[0] - at) / 26;
+                      change[0] = -x / (1 - lanes::exp(-x)) - leak;
+                    })[0] -
+             at;
+    };
+    EXPECT_NEAR(after(hole), after(0), 1e-3) << hole;
+  });
+}
+
 TEST(IntegrateAFormula, AnIntervalHoldsEveryValue) {
   int smooth = 0;
   for_drawn_powers(3000, [&](auto power) {
