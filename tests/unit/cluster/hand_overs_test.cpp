@@ -473,6 +473,29 @@ TEST_F(HeirWithOtherBits, GetsNoWorkAfterItAndTheCoordinatorHaveRestarted) {
   cluster->expect_right_ending(*told);
 }
 
+TEST_F(HeirWithOtherBits, GetsNoWorkInTheNextRunEither) {
+  drain_one_of(4);
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  cluster->ask<RunStatus>([](Client& client, auto done) { client.stop(0, done); });
+  cluster->expect_right_ending(cluster->run_until_saved(gossips(100), 100));
+}
+
+TEST_F(Heirs, NoCheckpointIsRestoredInWhichALeaverWithOtherBitsHadAPart) {
+  RunDefinition definition = unbalanced(1500);
+  definition.set_save_every(1500);
+  begin(4, definition);
+  add_spare();
+  cluster->options.load_model = [load = cluster->options.load_model](ByteView plugin, Settings settings) {
+    settings["crowded"] = "1";
+    return load(plugin, settings);
+  };
+  sim::Machine& faulty = cluster->add_node();
+  await_agents(faulty, 30);
+  drain({&faulty});
+  ASSERT_EQ(digests, 1);
+  cluster->expect_right_ending(*told);
+}
+
 TEST_F(HeirWithOtherBits, GetsNoWorkThoughTheRunMustThenWaitForAMachine) {
   drain_one_of(2);
   cluster->world.run_for(30s);

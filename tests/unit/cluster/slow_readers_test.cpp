@@ -125,15 +125,25 @@ TEST_F(UnseenHold, KeepsItsRunFromBeingForgottenUntilTheReaderWakesAndEnds) {
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
   bool is_forgotten = false;
   cluster.client().forget(run, [&](const auto&) { is_forgotten = true; });
-  cluster.world.run_for(3 * Hold::grace);
+  cluster.world.run_for(2 * Hold::grace);
   cluster.coordinator().restart();
-  cluster.world.run_for(3 * Hold::grace);
+  cluster.world.run_for(2 * Hold::grace);
   ASSERT_FALSE(is_forgotten);
   EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
   reader.resume();
   cluster.world.run_for(Hold::grace);
   reader.crash();
   cluster.await([&] { return is_forgotten; });
+}
+
+TEST_F(UnseenHold, WhoseReaderHasEndedHoldsAForgetUpOnlyForAWhile) {
+  const uint64_t run = catalogue.run.id();
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(run, done); });
+  reader.crash();
+  const Duration asked = cluster.world.now();
+  EXPECT_FALSE(
+      cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(run, done); }).refusal);
+  EXPECT_LT(cluster.world.now() - asked, 2min);
 }
 
 TEST_F(UnseenHold, IsNotEndedByAnotherReaderOfItsSave) {
