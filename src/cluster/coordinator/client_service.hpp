@@ -65,7 +65,7 @@ class ClientService {
   Outcome catalogue(const Held& held, const RunMetadata& run, wire::Response& response);
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
-  std::string why_not_forgotten(uint64_t run) const;
+  std::string why_not_forgotten(uint64_t run);
   bool awaits_members() const;
   std::optional<bool> is_whole(Held& held, bool departed_too);
   bool are_voters_full(bool may_use_reserves = false) const;
@@ -87,6 +87,10 @@ class ClientService {
   const MetadataRepairer& metadata_repairer_;
   RunSearch& run_search_;
   GarbageCollector& collector_;
+  struct Wait {
+    Duration since{}, asked_at{};
+  };
+  std::map<uint64_t, Wait> waits_for_unseen_readers_;  ///< of the commands that would forget a run, by run
   ReplayJob& replay_job_;
   RunJob& run_job_;
   Drains& drains_;

@@ -173,7 +173,7 @@ bool ClientService::are_voters_full(bool may_use_reserves) const {
 
 /// Empty unless a client is reading that run, or any if it is 0. The `asker` itself does not count.
 /// A client that hands its run in has read all that it needs, so no submission waits for it.
-std::string ClientService::why_not_forgotten(uint64_t run) const {
+std::string ClientService::why_not_forgotten(uint64_t run) {
   std::set<uint64_t> submitters;
   for (const Held& held : held_) {
     if (run == 0 && held.request.submit().reader() != 0) submitters.insert(held.request.submit().reader());
@@ -190,14 +190,23 @@ std::string ClientService::why_not_forgotten(uint64_t run) const {
                            read);
     }
   }
+  // Such a reader may have ended, and nothing will ever tell. So each command gives its user time to wake it.
+  constexpr Duration time_to_wake = 90s, time_between_commands = 10s;
+  const Duration now = services_.loop.now();
+  std::erase_if(waits_for_unseen_readers_,
+                [&](const auto& entry) { return now - entry.second.asked_at > time_between_commands; });
+  std::string why;
   for (const uint64_t read : collector_.runs_with_unseen_readers()) {
     if (!is_meant(read)) continue;
-    return fmt::format(
-        "run {} was being read when the nodes restarted, and that command may be paused: wake it; if it has "
-        "ended, restart all nodes at once, or wait until the disks need the room",
-        read);
+    Wait& wait = waits_for_unseen_readers_.try_emplace(read, Wait{.since = now}).first->second;
+    wait.asked_at = now;
+    if (now - wait.since >= time_to_wake) continue;
+    why = fmt::format(
+        "run {} was being read when the nodes restarted: if that command is paused, wake it or end this one "
+        "within {:.0f} s",
+        read, seconds_of(time_to_wake));
   }
-  return "";
+  return why;
 }
 
 Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {

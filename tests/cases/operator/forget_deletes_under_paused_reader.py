@@ -13,7 +13,7 @@ import time
 from _rig import CONTROL, HALO, Cluster, NotSetUp, compiled, main, sets, until
 
 
-def case(folder):
+def case(folder, paused_seconds=55):
     c, model = Cluster(folder, 3), compiled(folder, "meadow")
     c.start(), c.await_nodes()
     run = c.submit(model, "--seed=1", "--steps=1", *sets(plants=1500000, side=400))
@@ -33,7 +33,7 @@ def case(folder):
         c.start(n), c.await_nodes()
         time.sleep(3)
     forget = sp.Popen([HALO, "forget", "--run", str(run)], env=c.env, stdout=sp.PIPE, stderr=sp.DEVNULL)
-    until(lambda: not c.files(run), 55)
+    until(lambda: not c.files(run), paused_seconds)
     has_waited = forget.poll() is None
     export.send_signal(signal.SIGCONT)
     errors = export.communicate(timeout=120)[1].decode()
@@ -47,4 +47,5 @@ def case(folder):
     return "ok", "forget has waited, and the export is whole"
 
 
-main(case)
+if __name__ == "__main__":
+    main(case)
