@@ -60,8 +60,10 @@ WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   for (const auto& [name, member] : membership_.members()) {
     if (const std::string failure = load_failure(member, run.id()); !failure.empty())
       unable[name] = "it " + failure;
-    if (is_disputed(run, member))
-      unable[name] = "it may compute other bits than the others, so it gets no more work in this run";
+    if (const RunMetadata* disputed = dispute_of(registry_.metadata(), member))
+      unable[name] = fmt::format(
+          "it may compute other bits than the others, so it gets no work until run {} is forgotten",
+          disputed->id());
   }
   left_out_ = unable;
   WorkerSet able = without(unable, definition);

@@ -50,7 +50,10 @@ bool RunJob::prepare() {
 Launcher::Verdict RunJob::consider_launch() {
   const RunMetadata& run = this->run();
   if (!idle_since_) idle_since_ = services_.loop.now();
-  if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step >= run.definition().steps())
+  const auto is_disputed = [&](const std::string& node) { return run.disputed_nodes().contains(node); };
+  if (unannounced_checkpoint_ &&
+      (unannounced_checkpoint_->manifest.id.step >= run.definition().steps() ||
+       std::ranges::any_of(unannounced_checkpoint_->ownership.nodes(), is_disputed)))
     set_unannounced_checkpoint(std::nullopt);
 
   Launcher::Verdict verdict = launcher_.consider(run, unannounced_checkpoint(), orderly_);

@@ -4,12 +4,16 @@
 
 namespace halo {
 
-bool is_disputed(const RunMetadata& run, const Member& member) {
-  if (member.latest.has_dispute() && member.latest.dispute().run() == run.id()) return true;
-  return std::ranges::any_of(run.disputed_nodes(), [&](const auto& node) {
-    return node.first == member.name() ||
-           (!run.definition().share_machines() && node.second == member.status().machine());
-  });
+const RunMetadata* dispute_of(const Metadata& metadata, const Member& member) {
+  for (const RunMetadata& run : metadata.runs()) {
+    const auto is_it = [&](const auto& node) {
+      return node.first == member.name() ||
+             (!run.definition().share_machines() && node.second == member.status().machine());
+    };
+    if (member.latest.dispute().run() == run.id() || std::ranges::any_of(run.disputed_nodes(), is_it))
+      return &run;
+  }
+  return nullptr;
 }
 
 std::string warning_of_disputes(const RunMetadata& run) {
@@ -18,7 +22,8 @@ std::string warning_of_disputes(const RunMetadata& run) {
   if (names.empty()) return "";
   return fmt::format(
       "nodes {} did not agree on a region's bits, so a machine is faulty or the model is impure; the steps "
-      "from before that may be wrong: check them with `halo verify`, and the model with `halo check`",
+      "from before that may be wrong: check them with `halo verify --sample`, and the model with `halo "
+      "check`",
       fmt::join(names, ", "));
 }
 

@@ -1,9 +1,9 @@
-// Keeps the machines that may compute other bits out of a run.
+// Keeps the machines that may compute other bits from stepping.
 //
 // An heir computes a region a second time. If it gets other results than the node that had the region, the
 // two are in *dispute*. Nothing shows which is wrong, and no later check would notice a wrong one that
-// stepped on. So neither gets a part in that run again, even if it is needed, and nor does any node on their
-// machines. The metadata lists them, since both they and the coordinator may restart.
+// stepped on. So neither gets a part in any run until that one is forgotten, even if it is needed, and nor
+// does any node on their machines. The run's metadata lists them, since they and the coordinator may restart.
 #pragma once
 
 #include "cluster/coordinator/facts/membership.hpp"
@@ -11,7 +11,8 @@
 
 namespace halo {
 
-bool is_disputed(const RunMetadata& run, const Member& member);
+/// The run in which that node or its machine has been in dispute, or null.
+const RunMetadata* dispute_of(const Metadata& metadata, const Member& member);
 /// Words for the run's user. Empty if it has had no dispute.
 std::string warning_of_disputes(const RunMetadata& run);
 
