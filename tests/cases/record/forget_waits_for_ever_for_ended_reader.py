@@ -1,5 +1,5 @@
-"""An export is paused, as by Ctrl-Z, while the nodes are restarted in turn. It is woken, and ends with 0. From
-then on `halo forget` waits for it, and the run stays until all nodes are restarted at once.
+"""An export is paused, as by Ctrl-Z, while the nodes are restarted in turn. It is woken, and ends with 0.
+From then on `halo forget` waits for it, and the run stays until all nodes are restarted at once.
 
 Class: hang
 Promise: P20 (`forget` deletes a run that has ended; files leave the disks in 15 s, or 5 minutes if the
