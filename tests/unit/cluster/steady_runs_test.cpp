@@ -137,6 +137,22 @@ TEST(DroppedCheckpoints, DoNotKeepOutANewcomerWhoseDiskIsNeeded) {
   EXPECT_THAT(told.rollbacks, testing::IsEmpty());
 }
 
+TEST(DroppedCheckpoints, LetANewcomerInBesideTheOnlyDiskThatWorksAndAreThenStored) {
+  for (const bool is_full : {true, false}) {
+    SCOPED_TRACE(is_full ? "a full disk" : "a disk that fails");
+    SmallCluster cluster(2);
+    const Transcript& told = begin_long_run(cluster);
+    const uint64_t came_at = told.progress;
+    if (is_full) cluster.machine(1).drive().capacity_bytes = CheckpointSettings().reserve_bytes / 2;
+    if (!is_full) cluster.machine(1).faults.disk_fails = [](const std::string&) { return true; };
+    cluster.add_node();
+    cluster.world.run_for(3min);
+    EXPECT_GT(cluster.status().nodes(2).agents(), 0);
+    EXPECT_GT(latest_stored_step(cluster), came_at);
+    EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  }
+}
+
 TEST(SlowCheckpoints, AreAwaitedByANewcomerWhichThenCostsNoEarlierStep) {
   SmallCluster cluster(3, {.checkpoint_store = {.slice_bytes = 4096}});
   const Transcript& told = begin_long_run(cluster, "3000");

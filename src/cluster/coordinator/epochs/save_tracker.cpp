@@ -1,5 +1,8 @@
 #include "cluster/coordinator/epochs/save_tracker.hpp"
 
+#include <map>
+#include <set>
+
 #include "cluster/history_size.hpp"
 
 namespace halo {
@@ -11,6 +14,16 @@ constexpr uint64_t most_shards_by_room = 6, least_shard_bytes_by_room = uint64_t
 constexpr double most_seconds_to_copy_rows = 4;
 constexpr Duration least_pause_after_drop = std::chrono::seconds(4),
                    longest_pause_after_drop = std::chrono::minutes(1);
+
+uint64_t room_for_copies_on(const Replica& replica) {
+  const uint64_t reserve_bytes = CheckpointSettings().reserve_bytes;
+  return replica.leaving ? 0 : replica.free_bytes - std::min(replica.free_bytes, reserve_bytes);
+}
+
+/// No two copies of a shard may be in one such place.
+std::string_view failure_unit_of(const Replica& replica, bool shares_machines) {
+  return shares_machines ? replica.name : replica.machine;
+}
 
 }  // namespace
 
@@ -69,10 +82,7 @@ uint64_t SaveTracker::bytes() const {
 
 uint64_t SaveTracker::disk_room_bytes() const {
   uint64_t room = 0;
-  for (const Replica& replica : *replicas_) {
-    if (!replica.leaving)
-      room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
-  }
+  for (const Replica& replica : *replicas_) room += room_for_copies_on(replica);
   return room;
 }
 
@@ -143,9 +153,36 @@ uint64_t SaveTracker::next_named_after(uint64_t step) const {
 /// On nearly full disks a checkpoint would take the room of the next announced step.
 bool SaveTracker::affords_checkpoint() const { return stores_checkpoints_ && has_ample_room(); }
 
-/// With no room for any state, the steps so far can be saved only with the newcomers' disks.
+/// A machine takes one copy of the state at most, however much room it has.
+bool SaveTracker::has_room_for_save() const {
+  const uint32_t copies = roster_.topology()->copies();
+  const uint64_t copy_bytes = std::max<uint64_t>(1, likely_bytes() / copies);
+  std::map<std::string_view, uint64_t> taken;
+  uint64_t room = 0;
+  for (const Replica& replica : *replicas_) {
+    uint64_t& of_unit = taken[failure_unit_of(replica, shares_machines_)];
+    const uint64_t bytes = std::min(room_for_copies_on(replica), copy_bytes - of_unit);
+    of_unit += bytes;
+    room += bytes;
+  }
+  return room >= copy_bytes * copies;
+}
+
+/// Whether the disks lack the room for any state, or too few of them have long been working. If none works,
+/// the fault is more likely one that they share, and that a newcomer would not mend.
+bool SaveTracker::needs_other_disks() const {
+  if (!has_room_for_save()) return true;
+  if (pause_after_drop_ < longest_pause_after_drop) return false;
+  std::set<std::string_view> working;
+  for (const Replica& replica : *replicas_) {
+    if (!replica.leaving && !replica.last_resort) working.insert(failure_unit_of(replica, shares_machines_));
+  }
+  return !working.empty() && working.size() < roster_.topology()->copies();
+}
+
+/// They do not wait if the steps so far can be saved only with their disks.
 bool SaveTracker::keeps_newcomers_waiting() const {
-  return roster_.newcomers_await_save(stored_step_) && (save_ || has_room_for_save());
+  return roster_.newcomers_await_save(stored_step_) && (save_ || !needs_other_disks());
 }
 
 bool SaveTracker::has_checkpoint_on_leavers() const {
@@ -172,6 +209,8 @@ bool SaveTracker::has_too_many_rows() const {
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
   if ((keeps_newcomers_waiting() && time >= next_try_) || roster_.heirs_await_save())
+    return std::max(unnamed_kind(), kind_for_waiters());
+  if (stored_step_ < step_owed_to_joiners_ && time >= next_try_ && has_room_for_save())
     return std::max(unnamed_kind(), kind_for_waiters());
   const bool is_due =
       schedule_.is_due(time, seconds_left) || (logs_are_half_full_ && schedule_.is_cheap(time, seconds_left));
@@ -341,6 +380,10 @@ void SaveTracker::change_nodes(const Team& team) {
   const Topology& topology = *roster_.topology();
   replicas_ = topology.replicas();
   places_.clear();
+  if (topology.size() > roster_.earlier()->size() && roster_.newcomers_await_save(stored_step_)) {
+    step_owed_to_joiners_ = topology.first_step();
+    next_try_ = {};
+  }
   // A node that leaves takes its part of the last segment away, so a segment that repeated those steps would
   // lack its rows.
   if (!roster_.earlier()->nodes_not_in(topology).empty()) repeatable_from_.reset();

@@ -125,7 +125,8 @@ class SaveTracker {
   uint64_t disk_room_bytes() const;
   uint64_t likely_bytes() const;
   bool has_ample_room() const;
-  bool has_room_for_save() const { return disk_room_bytes() >= likely_bytes(); }
+  bool has_room_for_save() const;
+  bool needs_other_disks() const;
   bool affords_checkpoint() const;
   bool has_checkpoint_on_leavers() const;
   SaveKind kind_for_waiters() const;
@@ -143,6 +144,7 @@ class SaveTracker {
   std::optional<Save> save_;
   uint64_t stored_step_, tried_step_, announced_step_;
   uint64_t step_for_leavers_ = 0;
+  uint64_t step_owed_to_joiners_ = 0;         ///< who came with nothing stored, since their disks were needed
   Duration next_try_{}, pause_after_drop_{};  ///< of a checkpoint that was asked for
   bool logs_are_half_full_ = false;
   bool nodes_keep_too_much_ = false;  ///< and no announced save is planned
