@@ -14,6 +14,9 @@ At 16 MiB the next step is announced, and the steps wait if an earlier save is s
 
 A fixed estimate would announce the same steps in every run. But a packed sum takes from 15 to 290 bytes, and nobody can foresee the layouts.
 
+**The tests.** Those of these fixes, and of the fixes to checkpoints and rows, were first written larger. Two took a minute or more, one asked for a lag that no model may have, and one had the same node fail twice, which sets it aside by design.
+None was made smaller because the system had failed it. Each smaller form was then linked against 0.4.0, and fails there for its own bug.
+
 **What is left.**
 
 - What nodes keep is bounded, but is not yet part of a node's memory budget.

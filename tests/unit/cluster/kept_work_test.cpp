@@ -145,7 +145,7 @@ TEST_F(KeptWork, RowsThatWaitForADiskHoldTheStepsUp) {
   const uint64_t stalled_at = step;
   slow.faults.disk_hangs = true;
   cluster->world.run_for(3s);
-  EXPECT_LE(step, stalled_at + 10);
+  EXPECT_LE(step, stalled_at + 6);
   slow.faults.disk_hangs = false;
   cluster->await([&] { return step > stalled_at + 50; });
   EXPECT_TRUE(told->rollbacks.empty());

@@ -42,6 +42,9 @@ class LongIntervals : public Resizing {
       most_reported_steps = std::max(most_reported_steps, message.report().steps_size());
       if (message.heartbeat().held().has_agenda()) ++agendas[from.address()];
       if (message.begin().has_adoption()) adopting_epochs.insert(message.begin().epoch());
+      takes_over |= message.begin().has_inheritance();
+      restores |=
+          message.begin().has_plan() && !message.begin().layout().empty() && message.begin().copies() != 0;
       stored_step = std::max(stored_step, message.plan().stored_step());
       for (const uint64_t step : message.plan().snapshots()) ordered_step = step;
     };
@@ -68,6 +71,7 @@ class LongIntervals : public Resizing {
   int most_reported_steps = 0;
   std::map<Address, int> agendas;
   std::set<uint64_t> adopting_epochs;
+  bool takes_over = false, restores = false;
   uint64_t stored_step = 0, ordered_step = 0;
 };
 
@@ -100,6 +104,19 @@ TEST_F(LongIntervals, ALostRegionIsReplayedOverManySums) {
   cluster->followers()[0]->restart();
   expect_adoption(/*earlier_rollbacks=*/1);
   EXPECT_LT(most_reported_steps, 100);
+}
+
+/// The steps that are reported again would take longer than the notice, if they had to be computed.
+TEST_F(LongIntervals, ACoordinatorWithNoticeStillGetsAnHeir) {
+  begin_diarists(100'000, "sums", 100);
+  cluster->options.is_spare = true;
+  cluster->add_node();
+  cluster->await([&] { return told->progress > 1500; });
+  sim::Machine& leaver = cluster->coordinator();
+  leaver.process().loop().after({}, [&] { cluster->node(leaver).give_notice(25s, [&] { leaver.crash(); }); });
+  cluster->await([&] { return !leaver.running(); });
+  EXPECT_TRUE(takes_over);
+  EXPECT_FALSE(restores);
 }
 
 TEST_F(LongIntervals, AnAgendaIsSentOnceThoughTheRunWaits) {

@@ -293,9 +293,8 @@ void Epoch::expect_newcomers(bool any) {
   balance_control_.freeze(any && !saves_.keeps_newcomers_waiting());
 }
 
-/// A node that leaves the tree would never be told to report the rest of its steps.
 bool Epoch::can_change_nodes() const {
-  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier() && !reports_through_;
+  return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier();
 }
 
 bool Epoch::can_be_adopted() const {
@@ -397,9 +396,11 @@ std::vector<std::string> Epoch::take_departed() {
 /// Adopted nodes report their earlier steps a few at a time. Returns whether they may now report more.
 bool Epoch::allow_reports() {
   if (!reports_through_) return false;
-  const uint64_t steps = most_steps_unpacked(model_->world), step = reached_step().value_or(first_step_);
+  const uint64_t steps = most_steps_unpacked(model_->world);
+  const uint64_t step = planner_.reached_step().value_or(first_step_);
   if (step + steps / 2 < *reports_through_) return false;
   reports_through_ = step + steps < adopted_step_ ? std::optional(step + steps) : std::nullopt;
+  if (reports_through_) last_rationed_step_ = reports_through_;
   return true;
 }
 

@@ -30,7 +30,10 @@ class Epoch {
   const SaveTracker& saves() const { return saves_; }
 
   uint64_t first_step() const { return first_step_; }
-  std::optional<uint64_t> reached_step() const { return planner_.reached_step(); }
+  /// By all nodes. Nothing until they have their first state, or while adopted ones report steps of long ago.
+  std::optional<uint64_t> reached_step() const {
+    return planner_.reached_step() > last_rationed_step_ ? planner_.reached_step() : std::nullopt;
+  }
   /// Of the state that it has reached, on all nodes.
   double memory_bytes() const { return memory_bytes_; }
   /// That the mean node has lately sent. Nothing until some steps have been made.
@@ -138,9 +141,10 @@ class Epoch {
   StepMerger merger_;
   Ledger ledger_;
 
-  uint64_t plans_ = 0;                       ///< that have been sent
-  uint64_t adopted_step_ = 0;                ///< through which earlier epochs had planned
-  std::optional<uint64_t> reports_through_;  ///< see wire::Plan
+  uint64_t plans_ = 0;                          ///< that have been sent
+  uint64_t adopted_step_ = 0;                   ///< through which earlier epochs had planned
+  std::optional<uint64_t> reports_through_;     ///< see wire::Plan
+  std::optional<uint64_t> last_rationed_step_;  ///< its last value
   double memory_bytes_ = 0;
   double halo_bytes_ = 0;  ///< of a recent step, for each node
   Duration last_progress_;
