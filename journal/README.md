@@ -257,6 +257,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [independent-tests.md](independent-tests.md) | Each independent test since 0.2.0, its finds by class, and the tests that were replaced |
 | [lost-work-after-0.4.0.md](lost-work-after-0.4.0.md) | What a note says of a branch that is gone, all unverified |
 | [machines-at-the-targets-load.md](machines-at-the-targets-load.md) | Where the time of 0.4.0 goes on 240 machines, and what notices and faults cost it on 16 |
+| [tests-after-0.4.0.md](tests-after-0.4.0.md) | The independent tests since 0.4.0, their leads, and a review of the tests that changed |
 | [contradictions.md](contradictions.md) | Where the pages of 0.2.0 contradicted each other, and how each was settled |
 
 ## Bugs

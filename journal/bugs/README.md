@@ -783,3 +783,15 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [replay-reuses-the-lost-id.md](replay-reuses-the-lost-id.md) | A replay gave its heir the id of the lost stepper, and the survivors spun |
 | [constants-own-comparison-is-passed-over.md](constants-own-comparison-is-passed-over.md) | A constant's own comparison was passed over |
 | [temporary-data-refuses-the-model.md](temporary-data-refuses-the-model.md) | Temporary data, and a cube, refused a sound model |
+| [field-called-export-is-dropped.md](field-called-export-is-dropped.md) | A field called `export` was left out of imports |
+| [flipped-definition-locks-a-sound-run.md](flipped-definition-locks-a-sound-run.md) | One flipped bit in `run.json` locks a sound run (open) |
+| [job-calls-rows-of-a-linked-archive-lost.md](job-calls-rows-of-a-linked-archive-lost.md) | A job called the rows of a linked archive lost |
+| [joined-parts-of-an-extinct-run-are-refused.md](joined-parts-of-an-extinct-run-are-refused.md) | The joined parts of a state with no agents were refused |
+| [killed-job-tells-a-step-twice.md](killed-job-tells-a-step-twice.md) | A job that is killed as it tells of a step has the next job tell of it again |
+| [notice-during-an-election.md](notice-during-an-election.md) | A notice during an election ended the node at once |
+| [returning-machines-undo-a-runs-end.md](returning-machines-undo-a-runs-end.md) | Returning machines undid a run's end |
+| [schedule-depends-on-the-processor.md](schedule-depends-on-the-processor.md) | A seed's schedule depended on the processor |
+| [sketch-stays-in-one-durable-place.md](sketch-stays-in-one-durable-place.md) | The latest sketch stayed in one durable place, and an earlier one stayed for good |
+| [split-job-recovers-for-ever.md](split-job-recovers-for-ever.md) | A job that the network had split recovered its cluster for ever |
+| [tests-fail-beside-builds.md](tests-fail-beside-builds.md) | Two ways in which sound code failed its tests |
+| [branch-misses-an-ending-by-what-is-counted.md](branch-misses-an-ending-by-what-is-counted.md) | A branch misses an earlier ending, if it changes what is counted (open) |

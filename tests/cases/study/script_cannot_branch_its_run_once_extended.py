@@ -2,7 +2,7 @@
 the earlier run as the same model, and `branch` refuses that very run as an edited one, however often the
 script is started. 0.4.0 ran such a script.
 
-Promise: D1 and P7; python.md, "Two models are the same if their translations are, whatever the names of
+Promise: P7; python.md, "Two models are the same if their translations are, whatever the names of
 their files and their comments"
 """
 

@@ -1,7 +1,7 @@
 """A model's file has gzip unpack its data into a temporary folder, and reads that. Python removes the
 folder as it ends, and halo then refuses the model, as it cannot read that file. 0.4.0 ran it.
 
-Promise: D5 and python.md, "Globals are constants, with the values that they have when the model is
+Promise: python.md, "Globals are constants, with the values that they have when the model is
 translated. So they can be computed with any package"
 """
 
