@@ -2,7 +2,7 @@
 accepted with no word. It ends at step 53, where the model ends at 22.
 
 Promise: archives.md: "Whatever else a change does, halo also asks" if "The model would have ended the run
-before the branch"; P6. """
+before the branch"; P6."""
 
 from _rig import CONTROL, NotSetUp, events, halo, main
 
