@@ -304,6 +304,18 @@ TEST_F(Heirs, OneWhoseCheckpointIsDroppedJoinsAsOthersDo) {
   EXPECT_EQ(digests, 0);
 }
 
+TEST_F(Heirs, OneThatCannotReachANeighbourDoesNotJoinBesideIt) {
+  begin(4, unbalanced(2500));
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  sim::Machine& spare = add_spare();
+  cluster->world.cut(*followers[1], spare);
+  cluster->world.cut(spare, *followers[1]);
+  drain({followers[0]});
+  cluster->world.run_for(20s);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 0);
+}
+
 TEST_F(Heirs, OneThatIsPausedIsDismissedAndHoldsNobodyUp) {
   begin(4, unbalanced(1500));
   sim::Machine& spare = add_spare();
