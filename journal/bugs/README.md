@@ -772,3 +772,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [u64-fails-within-its-range.md](u64-fails-within-its-range.md) | Arithmetic on a u64 failed within its range |
 | [model-under-pytest-is-called-edited.md](model-under-pytest-is-called-edited.md) | A model in a file of pytest was called edited |
 | [replay-reuses-the-lost-id.md](replay-reuses-the-lost-id.md) | A replay gave its heir the id of the lost stepper, and the survivors spun |
+| [failed-heir-joins-at-once.md](failed-heir-joins-at-once.md) | An heir with a broken link joined at once, and cost a rollback |

@@ -37,6 +37,7 @@ class Departures {
   bool holds_back(const std::string& newcomer) const {
     return holds_all_back_ || reserved_.contains(newcomer);
   }
+  bool has_failed_as_heir(uint64_t session) const { return failed_sessions_.contains(session); }
   /// The roster's names, with heirs in the places of the nodes that they are to take over now. Nothing if
   /// there are none.
   std::optional<std::vector<std::string>> names_with_heirs(const Epoch& epoch);

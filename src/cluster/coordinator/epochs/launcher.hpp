@@ -105,6 +105,7 @@ class Launcher {
   bool needs_other_coordinator() const { return models_.needs_other_coordinator() || passes_role_on_; }
   /// Whether it is to get no region either. For unexplained faults, a trial has shown that not to help.
   bool blames_coordinator() const { return passes_role_on_ && !unexplained_epoch_; }
+  LinkGraph& links() { return links_; }
   const Blame& blame() const { return blame_; }
 
  private:

@@ -23,13 +23,26 @@ bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions&
   look_at_worker_set(run, epoch, nodes);
   review_departures(run, epoch, nodes);
   next_look_ = std::min(next_look_, services_.loop.now() + tick_period / 4);
-  return !ready_newcomers(run).empty();
+  return !ready_newcomers(run, nodes).empty();
 }
 
-std::vector<std::string> Resizer::ready_newcomers(const RunMetadata& run) const {
+/// An heir may have failed for a broken link. That cost nothing, but as a node it would end the epoch.
+bool Resizer::may_lack_links(const std::string& newcomer, uint64_t session, const Sessions& nodes) {
+  if (!departures_.has_failed_as_heir(session)) return false;
+  LinkGraph& links = launcher_.links();
+  if (links.is_testing()) return true;
+  if (tested_sessions_.insert(session).second) {
+    links.begin_test({newcomer});
+    return true;
+  }
+  return std::ranges::any_of(nodes, [&](const auto& node) { return links.fails_test(newcomer, node.first); });
+}
+
+std::vector<std::string> Resizer::ready_newcomers(const RunMetadata& run, const Sessions& nodes) {
   std::vector<std::string> ready;
   for (const auto& [name, session] : newcomers_) {
-    if (membership_.find(name)->latest.loaded_run() == run.id() && !departures_.holds_back(name))
+    if (membership_.find(name)->latest.loaded_run() == run.id() && !departures_.holds_back(name) &&
+        !may_lack_links(name, session, nodes))
       ready.push_back(name);
   }
   return ready;
@@ -91,7 +104,7 @@ void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 }
 
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
-  const std::vector<std::string> ready = ready_newcomers(run);
+  const std::vector<std::string> ready = ready_newcomers(run, nodes);
   // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
   epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;

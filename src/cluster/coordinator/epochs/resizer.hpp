@@ -27,7 +27,8 @@ class Resizer {
   const Departures& departures() const { return departures_; }
 
  private:
-  std::vector<std::string> ready_newcomers(const RunMetadata& run) const;
+  std::vector<std::string> ready_newcomers(const RunMetadata& run, const Sessions& nodes);
+  bool may_lack_links(const std::string& newcomer, uint64_t session, const Sessions& nodes);
   void look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
   bool admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   void review_departures(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
@@ -42,10 +43,11 @@ class Resizer {
 
   Duration next_look_{};
   uint64_t membership_version_ = 0;
-  Sessions newcomers_;               ///< of the worker set, as it was last seen
-  std::vector<std::string> spares_;  ///< for which it had no place
-  std::set<std::string> leavers_;    ///< the roster's nodes that it lacked
-  bool are_enough_ = true;           ///< the roster's others
+  Sessions newcomers_;                  ///< of the worker set, as it was last seen
+  std::vector<std::string> spares_;     ///< for which it had no place
+  std::set<std::string> leavers_;       ///< the roster's nodes that it lacked
+  bool are_enough_ = true;              ///< the roster's others
+  std::set<uint64_t> tested_sessions_;  ///< of failed heirs
   Departures departures_{services_, membership_};
 };
 
