@@ -157,6 +157,15 @@ TEST_F(DrainOfTheCoordinatorThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway
   expect_end_with_another_machine();
 }
 
+TEST_F(DrainOfTheCoordinatorThatWaitsForMemory, HandsItsRegionToAMachineThatComes) {
+  bool has_heir = false;
+  cluster->world.on_send = [&](sim::Machine&, const Address&, Lane lane, ByteView message) {
+    has_heir |= lane == Lane::control && wire::open(message).begin().has_inheritance();
+  };
+  expect_end_with_another_machine();
+  EXPECT_TRUE(has_heir);
+}
+
 TEST_F(DrainThatWaitsForMemory, EndsWhenOtherMachinesReplaceALostOne) {
   other->cut_power();
   cluster->world.run_for(1min);
