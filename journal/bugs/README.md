@@ -773,3 +773,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [model-under-pytest-is-called-edited.md](model-under-pytest-is-called-edited.md) | A model in a file of pytest was called edited |
 | [replay-reuses-the-lost-id.md](replay-reuses-the-lost-id.md) | A replay gave its heir the id of the lost stepper, and the survivors spun |
 | [failed-heir-joins-at-once.md](failed-heir-joins-at-once.md) | An heir with a broken link joined at once, and cost a rollback |
+| [full-coordinator-gets-no-heir.md](full-coordinator-gets-no-heir.md) | On nearly full nodes the coordinator got no heir |

@@ -68,8 +68,10 @@ bool Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
     Leaver& leaver = leavers_.at(name);
     const Member& member = *membership_.find(name);
     const bool stands_still = leaver.way == Way::glide && (!are_enough || epoch.lacks_room_to_vacate());
-    const Member* heir =
-        leaver.way == Way::waiting || stands_still ? find_heir(member, epoch, candidates) : nullptr;
+    const bool coordinates = name == services_.name;
+    const Member* heir = !coordinates && (leaver.way == Way::waiting || stands_still)
+                             ? find_heir(member, epoch, candidates)
+                             : nullptr;
     if (heir && heir->latest.loaded_run() == run.id()) {
       services_.log("node {} is to hand its region to node {}", name, heir->name());
       leaver = {leaver.since, Way::heir, epoch.add_heir(name, heir->as_replica()), heir->session};
@@ -82,6 +84,11 @@ bool Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
     const bool may_choose = leaver.way == Way::waiting || leaver.way == Way::resign ||
                             (leaver.way == Way::save && epoch.planner().goes_on());
     if (may_choose && !awaits_model) leaver.way = way_without_heir(member, run, epoch);
+    // The others lack the memory for the coordinator's region, and only a successor can give that to an heir.
+    if (coordinates && leaver.way == Way::glide && (may_choose || stands_still) &&
+        epoch.reached_step() >= last_saved_step(run) && find_heir(member, epoch, candidates) != nullptr &&
+        may_resign(member, epoch))
+      leaver.way = Way::resign;
 
     holds_all_back_ |= leaver.way == Way::waiting || leaver.way == Way::resign || leaver.way == Way::save ||
                        (leaver.way == Way::glide && member.last_call && !stands_still);
@@ -136,8 +143,8 @@ std::string Departures::why_heir_fails(const Leaver& leaver, const HandOver& han
 
 const Member* Departures::find_heir(const Member& leaver, const Epoch& epoch,
                                     std::span<const std::string> candidates) const {
-  if (!leaver.leaving || leaver.name() == services_.name || !epoch.reached_step() ||
-      !epoch.planner().goes_on() || !epoch.saves().affords_unnamed() || epoch.saves().awaits_room())
+  if (!leaver.leaving || !epoch.reached_step() || !epoch.planner().goes_on() ||
+      !epoch.saves().affords_unnamed() || epoch.saves().awaits_room())
     return nullptr;
   // The heir does not gain while the save is planned, stored and restored.
   if (!ends_in_time(leaver, epoch, 2 * (planned_steps(epoch) + steps_for_restore) + steps_for_removal))
