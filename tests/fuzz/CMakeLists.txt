@@ -12,5 +12,8 @@ foreach(source ${sources})
   add_dependencies(fuzzers ${name})
 endforeach()
 
+find_package(GTest REQUIRED)
+target_link_libraries(replay_fuzz PRIVATE GTest::gtest)  # for the nodes of the unit tests
+
 # Coverage of a model's arithmetic would only distract the fuzzers. The sanitizers still check it.
 target_compile_options(model_medley PRIVATE -fno-sanitize=fuzzer-no-link)
